@@ -13,7 +13,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 |---|---|---|---|
 | 1 | An appeal's link is down for three days, or gives 404 | Fixed, and a limit | [OLD5](bugs/OLD5-short-404-in-an-appeal.md), [HEAR1](bugs/HEAR1-an-invented-link-hid-a-correction.md), [HEAR8](bugs/HEAR8-one-side-used-up-the-hold.md). After three days it looks invented: [E4](bugs/E4-links-down.md) |
 | 2 | A page that was read gives 404 in an appeal | Fixed, and a limit | [OLD5](bugs/OLD5-short-404-in-an-appeal.md), [RUN3](bugs/RUN3-a-404-at-the-end-of-an-outage.md). After a whole patience it looks deleted: [E23](bugs/E23-appeals-voided.md) |
-| 3 | A first hearing takes a 404 for silence at once | Fixed, and open | [OLD6](bugs/OLD6-short-404-at-first.md), [OLD16](bugs/OLD16-short-404-closes-a-market.md), [HEAR13](bugs/HEAR13-a-404-near-the-threshold.md). Open: CURE2 |
+| 3 | A first hearing takes a 404 for silence at once | Fixed | [OLD6](bugs/OLD6-short-404-at-first.md), [OLD16](bugs/OLD16-short-404-closes-a-market.md), [HEAR13](bugs/HEAR13-a-404-near-the-threshold.md), [CURE2](bugs/CURE2-an-old-article-voids-a-new-loss.md) |
 | 4 | A report is withdrawn without a word | Limit | It looks like an expired page: [H53](bugs/H53-one-silent-site-overturns.md) |
 | 5 | Words that a style hides are paid on | Fixed | [OLD3](bugs/OLD3-hidden-page-is-paid.md), [OLD4](bugs/OLD4-forbidden-sheet-pays.md) |
 | 6 | A reader's post in the paper's own markup | Limit | The bytes are the same: [E14](bugs/E14-reader.md) |
@@ -43,7 +43,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 30 | A day or a span at an edge pays nothing | Fixed, and a limit | [OLD13](bugs/OLD13-cancel-on-the-day.md), [OLD14](bugs/OLD14-limit-change-voids.md), [OLD15](bugs/OLD15-renewal-leaves-a-hole.md), [SUM7](bugs/SUM7-a-lesser-loss-voided-a-greater.md), [OWE10](bugs/OWE10-keep-cuts-a-day.md). At an edge that was fixed before the loss: [M58](bugs/M58-a-date-is-midnight-in-utc.md) |
 | 31 | An undetermined claim is a dead end | Set aside | Retries and the adjuster |
 | 32 | Clear claims are voided in small networks | Limit | [H11](bugs/H11-risk-spent-again.md) |
-| 33 | A stranger's figure, or two in no order, stop an answer | Open, and a limit | Open: READ30. Each [may be the correction](own-text-and-the-rest.md) |
+| 33 | A stranger's figure, or two in no order, stop an answer | Limit | [READ30](bugs/READ30-a-body-after-an-introduction.md). Each [may be the correction](own-text-and-the-rest.md) |
 | 34 | Rounds run out, or a claim is unclear | Limit | [X17](bugs/X17-links-come-back-late.md), [N17](bugs/N17-changes-strand-an-appeal.md), [H4](bugs/H4-made-up-no.md) |
 | 35 | A burst ends late | Fixed, and open | [V1](bugs/V1-no-door.md#how-it-ended) |
 | 36 | A third lose their disks or reboot | Limit | Each looks like an old image: [ST-62](bugs/ST-62-a-founder-that-starts-late.md) |
@@ -85,7 +85,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | R2 | A first page is taken as whole | Fixed, and a limit | [READ7](bugs/READ7-first-page-with-a-nested-sign.md), [PAGE6](bugs/PAGE6-page-one-of-three-is-the-data.md). With no sign at all: row 7 |
 | R3 | A page that is hidden whole | Fixed | [OLD3](bugs/OLD3-hidden-page-is-paid.md) |
 | R4 | A sheet that `robots.txt` forbids | Fixed | [OLD4](bugs/OLD4-forbidden-sheet-pays.md) |
-| R5 | Half a minute of 404 hides a correction | Fixed, and open | [OLD5](bugs/OLD5-short-404-in-an-appeal.md), [OLD6](bugs/OLD6-short-404-at-first.md). Open: CURE2 |
+| R5 | Half a minute of 404 hides a correction | Fixed | [OLD5](bugs/OLD5-short-404-in-an-appeal.md), [OLD6](bugs/OLD6-short-404-at-first.md), [CURE2](bugs/CURE2-an-old-article-voids-a-new-loss.md) |
 | R6 | A correction in plain view | Fixed | [OLD7](bugs/OLD7-correction-in-plain-view.md) |
 | R7 | A payer voids a payout by when it appeals | Fixed, and open | [OLD12](bugs/OLD12-a-payer-waits-for-the-feed.md). A row that nobody saw beside the report may be that report, revised |
 | R8 | A payer cancels on the day of a loss | Fixed | [OLD13](bugs/OLD13-cancel-on-the-day.md) |

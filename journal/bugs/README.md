@@ -559,6 +559,9 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [KNOWN59](KNOWN59-a-byte-order-mark.md): a byte-order mark broke the settings, and the TypeScript SDK did not install from git
 - [KNOWN69](KNOWN69-the-default-window-was-too-short.md): the default appeal window was too short to use
 - [KNOWN70](KNOWN70-a-holders-key-is-for-good.md): a holder's key could not be replaced, even after a leak
+- [LAST1](LAST1-an-offer-counts-against-two-losses.md): one offered payment counts against two separate losses
+- [LAST2](LAST2-a-second-link-hides-a-correction.md): a payout stands over a correction, if a second link and another site are down
+- [LAST3](LAST3-an-outage-is-called-disagreement.md): a hold that a site's outage ends is recorded as a disagreement
 - [LEAD1](LEAD1-a-payer-moved-away-alone.md): after an upgrade, a payer alone moved a policy away from an owed loss
 - [LEAD2](LEAD2-renewal-by-filter-revives-the-cancelled.md): a renewal by filter revives cancelled policies, at once
 - [LEAD3](LEAD3-primary-is-outvoted.md): a `primary` whose feed is on another domain is outvoted by the press
