@@ -1,13 +1,48 @@
 # What the fixes of rules 4 cost
 
-At the peak, with 40 real validators, they add about 0.2 s to the p99 wait, and 4% to the CPU. No run had a violation, a refusal or a wrong answer.
+At the peak, with 40 real validators, they add 9% to a validator's CPU. The median p99 wait is 0.2 s longer, which is within the spread of the runs, though it was longer in each turn.
+A small catastrophe's last payment comes 5 s later, at 35 s. No run had a violation, a refusal or a wrong answer.
 
-We ran 249af7a7 and ee81a378 by turns, on one virtual machine of 32 cores that ran nothing else. Its host was busier during the first turn.
+We ran 249af7a7 and 7379f40e by turns, with no warm-up, on a virtual machine of 32 cores that ran nothing else. Each commit ran its own lab, on the same scenario and seed.
+Every run is below, and each kept its scenario's limits. Later fixes were not timed.
 
 ```sh
 go build ./cmd/tallyhall-lab
 ./tallyhall-lab bench --scenario scenarios/peak.yaml --validators 40
+./tallyhall-lab bench --scenario scenarios/extra/squall-crash.yaml
 ```
+
+## The peak, among 40
+
+Each run had 26,811 questions. The machine's host was busier during the first three runs.
+
+| turn | commit | p50 wait, s | p99 wait, s | the story's p99, s | undetermined | pages a question | cores a validator | most memory, MB |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 249af7a7 | 8.90 | 15.17 | 19.4 | 133 | 34.2 | 0.451 | 619 |
+| 1 | 7379f40e | 8.95 | 15.43 | 18.8 | 131 | 34.0 | 0.489 | 632 |
+| 2 | 249af7a7 | 8.79 | 14.89 | 18.8 | 135 | 34.2 | 0.443 | 624 |
+| 2 | 7379f40e | 8.79 | 14.94 | 18.8 | 131 | 34.1 | 0.481 | 625 |
+| 3 | 249af7a7 | 8.71 | 14.72 | 17.6 | 128 | 34.1 | 0.440 | 615 |
+| 3 | 7379f40e | 8.78 | 15.06 | 18.0 | 134 | 34.2 | 0.484 | 634 |
+
+## A small catastrophe, among 7
+
+In `squall-crash` the figures are corrected during the payout, and a validator is killed. Each run paid all 16,726 policies that were owed, and none wrongly.
+
+| turn | commit | last payment, s | p99 wait of 161 other questions, s | cores a validator | most memory, MB | the whole command, s |
+|---|---|---|---|---|---|---|
+| 1 | 249af7a7 | 30.0 | 15.3 | 0.290 | 492 | 48 |
+| 1 | 7379f40e | 35.2 | 14.6 | 0.292 | 564 | 47 |
+| 2 | 249af7a7 | 28.8 | 16.4 | 0.271 | 550 | 82 |
+| 2 | 7379f40e | 35.2 | 13.9 | 0.276 | 565 | 49 |
+| 3 | 249af7a7 | 30.1 | 14.2 | 0.255 | 514 | 77 |
+| 3 | 7379f40e | 36.8 | 14.2 | 0.291 | 512 | 49 |
+
+We did not look for the fixes that cost the 5 s or the CPU, nor for the reason why two runs of 249af7a7 took longer to end.
+
+## The peak, with fewer of the fixes
+
+Timed in the same way, ee81a378 added about 0.2 s to the p99 wait, and 4% to the CPU. The host was busier during the first turn.
 
 | turn | commit | p50 wait, s | p99 wait, s | pages a question | cores a validator |
 |---|---|---|---|---|---|
