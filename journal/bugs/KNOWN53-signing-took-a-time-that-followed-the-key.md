@@ -10,6 +10,6 @@
 
 **Tests.** `TestNoSecretCanReachArithmeticOfVariableTime` checks imports, since a clock would make it fail by chance. `BenchmarkSignBySecret` measures. `TestKeysAndSharesAreThoseOfAnotherLibrary` and `TestScalarsAreThoseOfKyber` compare results.
 
-**Cost.** A signature takes 0.25 ms more. The tests of founding take three times the processor.
+**Cost.** A signature takes 0.25 ms more. The tests of founding take three times the processor. The race detector made a signature take 5 ms, so `scripts/check` builds that library without it.
 
 **Not examined.** Nobody has read the machine code. A ceremony still encodes its shared points with gnark. `seal.Deal`, which only `dev` and `bench` use, works out its shares with it.
