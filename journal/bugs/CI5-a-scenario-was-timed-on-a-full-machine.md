@@ -9,3 +9,7 @@
 **Fix.** `scripts/check` compiles all tests first, and runs the scenarios in its first turn, which leaves cores idle. Packages that only compute give way to those with deadlines. The test and its limit are unchanged.
 
 **Test.** Itself.
+
+**The same elsewhere.** `internal/node` and `internal/order` together kept some 260 threads waiting for 32 cores. Beside other load, two tests of the node then ran out of their four minutes. Each package now has a turn.
+
+**Cost.** CI takes several minutes longer.
