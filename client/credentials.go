@@ -47,6 +47,9 @@ func post[T any](c *Client, r *record.Request, path string, body []byte) (*call[
 	if c.verifier != nil {
 		header.Set(HeaderProve, ProveRefusal)
 		k.refusal = func(p *Problem) (proved bool, err error) {
+			if p.DateProof != nil {
+				return true, c.verifier.expired(p, r)
+			}
 			if p.Proof == nil {
 				return false, nil
 			}
@@ -69,10 +72,14 @@ func (c *Client) adopt(r *record.Request) error {
 	return nil
 }
 
-func (c *Client) sign(ctx context.Context, r *record.Request) error {
+// pastDate is how long a signature outlasts a log's date that is ahead. Such a date hardly moves.
+const pastDate = 10 * time.Second
+
+// signPast signs to outlast a date of the log too, in Unix milliseconds.
+func (c *Client) signPast(ctx context.Context, r *record.Request, date int64) error {
 	network, err := c.networkID(ctx)
 	if err == nil {
-		r.Until = time.Now().Add(record.SignatureLife).UnixMilli()
+		r.Until = max(time.Now().Add(record.SignatureLife).UnixMilli(), date+pastDate.Milliseconds())
 		r.Sign(network, c.cfg.Key)
 	}
 	return err

@@ -21,8 +21,10 @@ type Problem struct {
 
 	Proof     *Proof     `json:"proof,omitempty" doc:"Of the status and the code, if a signed write asked for that with Tallyhall-Prove, and the log has refused it for good."`
 	OpenProof *OpenProof `json:"open_proof,omitempty" doc:"That a question has never been asked, if an application's read of it had a challenge."`
+	DateProof *Proof     `json:"date_proof,omitempty" doc:"Of the log's date, if a signed write asked for a proof with Tallyhall-Prove, and has expired by that date. Sign it again, to expire later."`
 
-	proved bool // one of those has been checked
+	outlast int64 // the date in DateProof, once that is checked
+	proved  bool  // one of those has been checked
 }
 
 // A Code says what kind of refusal it is. Codes never change their meaning.

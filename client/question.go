@@ -60,7 +60,7 @@ type Question struct {
 	Parked          *Parked   `json:"parked,omitempty" doc:"Why it cannot go on for now."`
 	WaitsBehind     *Behind   `json:"waits_behind,omitempty" doc:"The outcome on the same contract that must end first."`
 
-	Cause         string     `json:"cause,omitempty" enum:"disagreement,contract_failed,fault,needs_move,beginning_in_doubt" doc:"Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, or what is owed turns on exactly when an incident began."`
+	Cause         string     `json:"cause,omitempty" enum:"disagreement,contract_failed,fault,needs_move,beginning_in_doubt,refuted" doc:"Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, what is owed turns on exactly when an incident began, or an appeal of another claim refuted its report after its last review."`
 	Reason        string     `json:"reason,omitempty" doc:"The same, as a sentence. With the note link_unread, it names the link."`
 	EndedAt       time.Time  `json:"ended_at,omitzero" required:"false"`
 	Terms         string     `json:"terms,omitempty" doc:"The digest of the template's source and of the parameters that applied."`

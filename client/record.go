@@ -21,7 +21,7 @@ type Record struct {
 	Position uint64 `json:"position,omitempty"`
 	Paid     int64  `json:"paid"`
 	Note     string `json:"note,omitempty" doc:"Why less was paid than awarded."`
-	Cause    string `json:"cause,omitempty" enum:"disagreement,contract_failed,fault,needs_move,beginning_in_doubt"`
+	Cause    string `json:"cause,omitempty" enum:"disagreement,contract_failed,fault,needs_move,beginning_in_doubt,refuted"`
 	Reason   string `json:"reason,omitempty"`
 
 	Asked    Moment   `json:"asked"`

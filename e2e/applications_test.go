@@ -282,7 +282,8 @@ func nodeIsKilledUnderItsReaders(l lab) {
 }
 
 func appealIsSentAgain(l lab) {
-	l.check(l.Client.Create(l.ctx, "port_closure", l.policy("resent", "kessa", `"threshold_hours":48`)))
+	l.publishVariant("contested", "risk: 1e-9", "risk: 1e-9\n"+fairWindow)
+	l.check(l.Client.Create(l.ctx, "contested", l.policy("resent", "kessa", `"threshold_hours":48`)))
 	id := l.ask("resent", "latest")
 	l.wait(id, client.UntilAccepted)
 	_, err := l.Client.Appeal(l.ctx, id, "resent", "too long")

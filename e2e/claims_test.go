@@ -113,7 +113,7 @@ func aWrongLeaderCostsNoRound(l lab) {
 
 // An appeal reads the sources as they are when it is filed, so a correction counts.
 func anAppealOverturnsAndLaterClaimsKeepTheirVotes(l lab) {
-	l.publishVariant("time_to_correct", "risk: 1e-9", "risk: 1e-9\nappeal_window: 30s") // for two claims, a correction and the appeal
+	l.publishVariant("time_to_correct", "risk: 1e-9", "risk: 1e-9\n"+fairWindow) // for two claims, a correction and the appeal
 	l.insurePort("time_to_correct", "corrected")
 	l.report(closure("corrected", "first", 70), closure("corrected", "second", 80), closure("corrected", "third", 90))
 

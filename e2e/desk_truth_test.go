@@ -9,9 +9,9 @@ import (
 
 	"github.com/chromedp/cdproto/emulation"
 	"github.com/chromedp/chromedp"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -30,6 +30,7 @@ func TestTheDeskStatesNothingFalse(t *testing.T) {
 		"each party is offered its own rights":   eachPartyIsOfferedItsOwnRights,
 		"the boxes show the filter that applies": theBoxesShowTheFilterThatApplies,
 		"an edited appeal is not filed twice":    anEditedAppealIsNotFiledTwice,
+		"an appeal that gets 503 is sent again":  anAppealThatGets503IsSentAgain,
 		"cover has its last day and its gaps":    coverHasItsLastDayAndItsGaps,
 		"an asker sees true counts":              anAskerSeesTrueCounts,
 		"a window that closes first is queued":   aWindowThatClosesFirstIsQueued,
@@ -181,23 +182,41 @@ func theBoxesShowTheFilterThatApplies(l lab) {
 	b.await("location.hash", "policy=gull", "app=agent")
 }
 
-func anEditedAppealIsNotFiledTwice(l lab) {
-	l.insure("long_window", client.Policy{ID: "gravik"})
-	id := l.ask("gravik", "gale")
+// appealWithReply appeals a new policy's claim at the desk. The node takes the appeal, and a script gives the first reply in its place.
+func (l lab) appealWithReply(policy, script string) (browser, string) {
+	l.insure("long_window", client.Policy{ID: policy})
+	id := l.ask(policy, "gale")
 	b := l.desk()
 	b.visit("claims/" + id)
 	b.eval(`(real => window.fetch = async (path, request) => {
 		const reply = await real(path, request);
 		if (request.method !== "POST") return reply;
 		window.fetch = real;
-		throw new Error("the reply is lost");
+		` + script + `
 	})(fetch)`)
 	b.tabTo("Appeal…")
 	b.press("\rThe port was open.\t\r")
+	return b, id
+}
+
+func anEditedAppealIsNotFiledTwice(l lab) {
+	b, id := l.appealWithReply("gravik", `throw new Error("the reply is lost");`)
 	b.see("Sending it again is safe", "The payer lost the appeal")
 	b.eval(`document.querySelector("#appeal textarea").focus()`)
 	b.press(" On Tuesday.\t\r")
 	b.see("Your appeal has been filed already")
+	if _, heard := l.wait(id, client.UntilHeard); len(heard.Appeals) != 1 {
+		l.Errorf("%d appeals were filed", len(heard.Appeals))
+	}
+}
+
+func anAppealThatGets503IsSentAgain(l lab) {
+	b, id := l.appealWithReply("nesvik", `return Response.json({ detail: "this node cannot be sure" }, { status: 503 });`)
+	const problem = `document.querySelector("#appeal [role=alert]").textContent`
+	b.await(problem+` !== "" || !document.querySelector("dialog[open]")`, "true")
+	if said := b.eval(problem); said != "" {
+		l.Errorf("it gave up with %q", said)
+	}
 	if _, heard := l.wait(id, client.UntilHeard); len(heard.Appeals) != 1 {
 		l.Errorf("%d appeals were filed", len(heard.Appeals))
 	}
@@ -336,28 +355,69 @@ func aStrangerFillsNoQueue(l lab) {
 	b.look("queues-with-others")
 }
 
+// The desk reads 300 claims at a time. More than that follow the insurer's: from another payer, and from the reader itself.
 func TestOnePayersFloodHidesNoOthersClaim(t *testing.T) {
-	known.Bug(t, "APP13", "the queue lacks the insurer's claim")
 	needBrowser(t)
 	l := lab{t, startWith(t, dev.Options{Validators: 4, AppealWindow: time.Second}), t.Context()}
 	l.publishVariant("long_window", "risk: 1e-9", "risk: 1e-9\n"+longWindow)
-	token := l.enrolled("shipper")
-	l.insure("long_window", client.Policy{ID: "svelvik", Appellants: []string{"shipper"}})
-	l.wait(l.ask("svelvik", "gale"), client.UntilAccepted)
-	b := l.signIn(l.Info.Nodes[0].URL, token)
-	// Lists are paged as if there were 300 such claims, and before them one that another pays.
-	b.eval(`(real => window.fetch = async (path, request) => {
-		if (!path.includes("questions?")) return real(path, request);
-		const query = new URLSearchParams(path.split("?")[1]), from = Number(query.get("cursor")), to = from + Number(query.get("limit"));
-		const { questions } = await (await real(path.replace(/&cursor=\d+/, ""), request)).json();
-		const all = questions.flatMap(q => [...Array(300).fill(q), { ...q, id: "other", owner: "insurer", contract: "ulvik", key: "ulvik" }]);
-		return Response.json({ questions: all.slice(from, to), next: to < all.length ? String(to) : undefined });
-	})(fetch)`)
-	b.visit("queues")
-	b.await(firstQueue, "svelvik")
-	if !strings.Contains(b.eval(firstQueue), "ulvik") {
-		t.Error("the queue lacks the insurer's claim")
+	enrol := func(app string) (c *client.Client, token string) {
+		public, private, err := ed25519.GenerateKey(nil)
+		l.check(err)
+		l.check(l.Client.Enrol(l.ctx, client.Application{Name: app, Key: public, Allowance: 1000}))
+		token = record.Token(app, private)
+		c, err = client.New(client.Config{Nodes: l.Cluster.URLs(), Token: token})
+		l.check(err)
+		return c, token
 	}
+	ask := func(c *client.Client, contract, key string, times int) {
+		var asking errgroup.Group
+		asking.SetLimit(50)
+		for i := range times {
+			asking.Go(func() error {
+				q, err := c.Ask(l.ctx, contract, fmt.Sprint(key, i), []byte(`{"incident":"gale"}`))
+				if err == nil {
+					_, err = c.Wait(l.ctx, q.ID, client.UntilAccepted)
+				}
+				return err
+			})
+		}
+		l.check(asking.Wait())
+	}
+	shipper, token := enrol("shipper")
+	insurer, _ := enrol("insurer")
+	l.insure("long_window", client.Policy{ID: "svelvik", Appellants: []string{"shipper"}})
+	l.check(insurer.Create(l.ctx, "long_window", client.Policy{ID: "ulvik", Askers: []string{"shipper"}, Cover: client.Cover{From: world.Dawn}, Params: l.termsAt("svelvik")}))
+	ask(insurer, "ulvik", "insurers-", 1)
+	ask(l.Client, "svelvik", "flood-", 301)
+	b := l.signIn(l.Info.Nodes[0].URL, token)
+	b.visit("queues")
+	b.await(firstQueue, "flood-", "insurers-0")
+
+	ask(shipper, "ulvik", "ours-", 301)
+	b.visit("policies")
+	b.visit("queues")
+	b.await(firstQueue, "ours-", "flood-", "insurers-0")
+}
+
+// A node whose peers stall cannot tell that a token has not been revoked, and says 503.
+func TestASignInOutlastsAStallOfTheNodesPeers(t *testing.T) {
+	sideBySide(t)
+	needBrowser(t)
+	l := lab{t, startWith(t, dev.Options{Validators: 4}), t.Context()}
+	b, peers := l.browse(l.Info.Nodes[0].URL), l.Cluster.Nodes[1:]
+	b.see("The claims desk")
+	b.tabTo("Sign in")
+	for _, peer := range peers {
+		peer.Pause()
+		defer peer.Resume()
+	}
+	b.eval(`(alert => new MutationObserver(() => window.told ||= alert.textContent).observe(alert, { childList: true }))(document.querySelector("#sign-in [role=alert]"))`)
+	b.press("\r" + l.Info.Token + "\r")
+	b.await("window.told", "cannot be sure")
+	for _, peer := range peers {
+		peer.Resume()
+	}
+	b.see("Sign out", "Export CSV")
 }
 
 func aDayWithNoMidnightEndsOnTime(l lab) {

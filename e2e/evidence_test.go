@@ -75,8 +75,10 @@ func closedFor(hours float64) server.Article {
 }
 
 // insure makes a policy on the port, under which silence becomes a no at the deadline.
-func (p press) insure(deadline time.Duration) {
-	p.create("reported", p.place, map[string]any{
+func (p press) insure(deadline time.Duration) { p.insureBy("reported", deadline) }
+
+func (p press) insureBy(template string, deadline time.Duration) {
+	p.create(template, p.place, map[string]any{
 		"sites": p.sites, "place": p.place, "since": time.Now().AddDate(0, 0, -14).Truncate(time.Second), "deadline": time.Now().Add(deadline).Truncate(time.Second),
 	})
 }
@@ -169,12 +171,14 @@ func TestReportsAreFoundAndWeighed(t *testing.T) {
 			}
 		},
 		"an appeal after the feeds have rolled over undoes nothing": func(l lab) {
+			_, err := l.Client.Publish(l.ctx, []byte(strings.Replace(reported, "name: reported", "name: contested", 1)+fairWindow))
+			l.check(err)
 			p := l.press("skerry")
-			p.insure(yesterday)
+			p.insureBy("contested", yesterday)
 			p.publish(2, closedFor(53))
 			p.publish(4, closedFor(53))
 			id := l.claim("skerry", "claim")
-			_, err := l.Client.Wait(l.ctx, id, client.UntilAccepted)
+			_, err = l.Client.Wait(l.ctx, id, client.UntilAccepted)
 			l.check(err)
 			for n := range 5 * server.FeedLength {
 				p.publish(n%5, server.Article{Place: "elsewhere"})

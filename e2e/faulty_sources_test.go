@@ -148,6 +148,12 @@ func TestFinalAnswers(t *testing.T) {
 			p.print("/news/errata", "hangs")
 			p.appeal("http://times-impatient-invented-link.example/news/errata")
 		}},
+		"impatient-missing-link": {100, func(p play) {
+			reported(p)
+			p.ask()
+			p.accept()
+			p.appeal("http://times-impatient-missing-link.example/news/errata")
+		}},
 		"impatient-cited-down-for-good": {0, func(p play) {
 			reported(p)
 			p.ask()
@@ -272,8 +278,11 @@ func tellStories(t *testing.T, stories map[string]newsStory) {
 					t.Errorf("it ended after %v, within its patience", waited)
 				}
 				namesLink := strings.Contains(q.Note, "link_unread") && strings.Contains(q.Reason, "/news/errata")
-				if namesLink != (name == "impatient-invented-link") {
+				if namesLink != (name == "impatient-invented-link" || name == "impatient-missing-link") {
 					t.Errorf("its note is %q, and its reason %q", q.Note, q.Reason)
+				}
+				if waited := q.EndedAt.Sub(q.AskedAt); namesLink && waited < cfg.LinkHold {
+					t.Errorf("it did without its link after %v", waited)
 				}
 				if q.Paid != story.owed {
 					t.Errorf("%s as %s: paid %d, and %d is owed", q.Status, q.Answer, q.Paid, story.owed)

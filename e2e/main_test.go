@@ -61,6 +61,9 @@ func sideBySide(t *testing.T) {
 	}
 }
 
+// fairWindow is for a test that must appeal in time, and then see the end. A busy machine can miss the cluster's own.
+const fairWindow = "appeal_window: 30s"
+
 func start(t *testing.T) *dev.Dev {
 	return startWith(t, dev.Options{AppealWindow: 8 * time.Second, CheckpointEvery: 5 * time.Second})
 }

@@ -9,7 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/order"
@@ -120,4 +123,35 @@ func TestAnUpgradeRefusesWhileAStoreIsSetAside(t *testing.T) {
 	n.check(os.Rename(h.StoreDir(), filepath.Join(h.Data(), "damaged", "store-1")))
 	n.run("upgrade --dry-run --dir node0", "error: has been set aside")
 	n.run("upgrade shared --dir node0", "error: has been set aside")
+}
+
+// What these wrote as root, the node could not read.
+func TestAnUpgradeOrARecoveryIsRefusedToAnotherUser(t *testing.T) {
+	sideBySide(t)
+	n := unpackSpecimen(t, "rules-3")
+	if filepath.WalkDir(n.path("node0"), func(path string, _ os.DirEntry, _ error) error { return os.Chown(path, os.Geteuid()+1, -1) }) != nil {
+		t.Skip("only root could write in another's directory")
+	}
+	for _, command := range []string{"upgrade --dry-run", "recover shared", "keys decrypt", "upgrade shared"} {
+		n.run(command+" --dir node0", "error: belongs to another user")
+	}
+}
+
+// A node stops if one write finds no room. This test stands in for the node, and holds its lock.
+func TestATrialOfAnUpgradeLeavesARunningNodeItsRoom(t *testing.T) {
+	sideBySide(t)
+	n := unpackSpecimen(t, "rules-3")
+	h := n.Cluster.Nodes[0].Home
+	lock, err := h.Lock()
+	n.check(err)
+	defer lock.Close()
+	n.run("upgrade --dry-run --dir node0", "This was a dry run")
+
+	usage, err := vfs.Default.GetDiskUsage(h.Dir)
+	n.check(err)
+	sparse := filepath.Join(h.StoreDir(), "the-last-file")
+	n.check(os.WriteFile(sparse, nil, 0o600))
+	n.check(os.Truncate(sparse, int64(usage.TotalBytes)))
+	n.check(syscall.Mknod(filepath.Join(h.StoreDir(), "socket"), syscall.S_IFSOCK|0o600, 0)) // A trial that copied would fail here, and not fill this disk.
+	n.run("upgrade --dry-run --dir node0", "error: room that the running node needs")
 }

@@ -46,6 +46,7 @@ sources:
       time: {type: time, at: properties.time, unit: milliseconds}
       longitude: {type: number, at: geometry.coordinates.0, min: -360, max: 360} # Some feeds count on past 180.
       latitude: {type: number, at: geometry.coordinates.1, min: -90, max: 90}
+    ids: [id, properties.ids] # By these an appeal tells a shock that was revised from its aftershocks.
     where: >-
       row.kind == "earthquake" && row.status.lowerAscii() != "deleted" && has(row.magnitude) &&
       params.south <= row.latitude && row.latitude <= params.north &&

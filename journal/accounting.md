@@ -24,7 +24,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 11 | A false quorum, a shared mistake or a planted order | Limit | Validators have [nothing else to go by](a-false-quorum.md) |
 | 12 | The odds in small networks | Limit | [H11](bugs/H11-risk-spent-again.md). A template that asks for less risk is still taken, and told what the network reaches |
 | 13 | Liars pass a wrong "no" one time in a hundred | Fixed, and a limit | [KNOWN13](bugs/KNOWN13-an-ordinary-count-closes-a-market.md), where it closes a market. Any other can be claimed again, and is within promise 7 |
-| 14 | A watch misses a brief incident, pays by luck, or follows one edition | Fixed in part | [OLD10](bugs/OLD10-one-reading-passed-three-counts.md), [OWE6](bugs/OWE6-keep-blinded-a-watch.md), [SUM8](bugs/SUM8-a-watch-gets-less-than-claims-by-hand.md). Nobody looks between two checks. Checks still read only the newest sources, and no cure was tried |
+| 14 | A watch misses a brief incident, pays by luck, or follows one edition | Fixed, a limit, and open | [OLD10](bugs/OLD10-one-reading-passed-three-counts.md), [OWE6](bugs/OWE6-keep-blinded-a-watch.md), [SUM8](bugs/SUM8-a-watch-gets-less-than-claims-by-hand.md). Nobody looks between two checks. Checks read earlier sources too: [MEM3](bugs/MEM3-a-watch-reads-one-edition.md). Open: LEFT7 and LEFT9 |
 | 15 | A judged file is swapped | Fixed, and a limit | [OLD11](bugs/OLD11-swapped-work-wins.md), which also shows why it takes a pin |
 | 16 | Close calls, and 60% who lie or misread | Limit | The votes are those of a true answer: [H60](bugs/H60-an-appeal-kept-an-old-figure.md) |
 | 17 | Liars move a number or invent a passage; an old text stays | Limit | No money turns on them: [H62](bugs/H62-a-few-sites-corrected-an-answer.md) |
@@ -39,13 +39,13 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | 26 | Clients all but stop a small node | Fixed in part, and open | [V31](bugs/V31-clients-went-ahead-of-the-log.md): its links now last, and a door that heeds the processor failed |
 | 27 | A party or a third holds up a contract | Limit | Each looks like a real outage: [E4](bugs/E4-links-down.md), [V18](bugs/V18-a-site-passed-for-a-line.md) |
 | 28 | An outage outlasts the patience | Limit | The site may say either, and every question must end |
-| 29 | An appeal meets a passing conflict, another incident or one dissent | Fixed, and open | [OLD19](bugs/OLD19-a-passing-conflict.md), [OLD12](bugs/OLD12-a-payer-waits-for-the-feed.md). For prose: [H50](bugs/H50-a-later-incident-overturns.md). For one dissent: [H53](bugs/H53-one-silent-site-overturns.md) |
+| 29 | An appeal meets a passing conflict, another incident or one dissent | Fixed, and open | [OLD19](bugs/OLD19-a-passing-conflict.md), [OLD12](bugs/OLD12-a-payer-waits-for-the-feed.md). For prose: [H50](bugs/H50-a-later-incident-overturns.md). For one dissent: [H53](bugs/H53-one-silent-site-overturns.md). Open: LEFT6 |
 | 30 | A day or a span at an edge pays nothing | Fixed, and a limit | [OLD13](bugs/OLD13-cancel-on-the-day.md), [OLD14](bugs/OLD14-limit-change-voids.md), [OLD15](bugs/OLD15-renewal-leaves-a-hole.md), [SUM7](bugs/SUM7-a-lesser-loss-voided-a-greater.md), [OWE10](bugs/OWE10-keep-cuts-a-day.md). At an edge that was fixed before the loss: [M58](bugs/M58-a-date-is-midnight-in-utc.md) |
 | 31 | An undetermined claim is a dead end | Set aside | Retries and the adjuster |
 | 32 | Clear claims are voided in small networks | Limit | [H11](bugs/H11-risk-spent-again.md) |
 | 33 | A stranger's figure, or two in no order, stop an answer | Limit | [READ30](bugs/READ30-a-body-after-an-introduction.md). Each [may be the correction](own-text-and-the-rest.md) |
 | 34 | Rounds run out, or a claim is unclear | Limit | [X17](bugs/X17-links-come-back-late.md), [N17](bugs/N17-changes-strand-an-appeal.md), [H4](bugs/H4-made-up-no.md) |
-| 35 | A burst ends late | Fixed, and open | [V1](bugs/V1-no-door.md#how-it-ended) |
+| 35 | A burst ends late | Fixed, and open | [V1](bugs/V1-no-door.md#how-it-ended). Open: V1 |
 | 36 | A third lose their disks or reboot | Limit | Each looks like an old image: [ST-62](bugs/ST-62-a-founder-that-starts-late.md) |
 | 37 | Wrong clocks, withheld shares, or one operator | Limit | [ST-5](bugs/ST-5-wrong-clock.md), [H54](bugs/H54-one-family-alone.md). Each halt takes a third or more |
 | 38 | Logging out clears the witness | Fixed, and a limit | [KNOWN38](bugs/KNOWN38-a-logout-cleared-the-witness.md) |
@@ -87,7 +87,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | R4 | A sheet that `robots.txt` forbids | Fixed | [OLD4](bugs/OLD4-forbidden-sheet-pays.md) |
 | R5 | Half a minute of 404 hides a correction | Fixed | [OLD5](bugs/OLD5-short-404-in-an-appeal.md), [OLD6](bugs/OLD6-short-404-at-first.md), [CURE2](bugs/CURE2-an-old-article-voids-a-new-loss.md) |
 | R6 | A correction in plain view | Fixed | [OLD7](bugs/OLD7-correction-in-plain-view.md) |
-| R7 | A payer voids a payout by when it appeals | Fixed, and open | [OLD12](bugs/OLD12-a-payer-waits-for-the-feed.md). A row that nobody saw beside the report may be that report, revised |
+| R7 | A payer voids a payout by when it appeals | Fixed, and open | [OLD12](bugs/OLD12-a-payer-waits-for-the-feed.md). A row that nobody saw beside the report may be that report, revised, which is a limit. Open: LEFT6 |
 | R8 | A payer cancels on the day of a loss | Fixed | [OLD13](bugs/OLD13-cancel-on-the-day.md) |
 | R9 | A span across a change of limit | Fixed | [OLD14](bugs/OLD14-limit-change-voids.md) |
 | R10 | A wrong "no", and the default window | Fixed | [KNOWN69](bugs/KNOWN69-the-default-window-was-too-short.md), [KNOWN13](bugs/KNOWN13-an-ordinary-count-closes-a-market.md) |
@@ -122,9 +122,9 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | W19 | A token is revoked at once | Fixed | Row 44 |
 | W20 | Three keep a text, and erase it | Limit | [D7](bugs/D7-acknowledged-statement-lost.md). Nobody can force another to forget |
 | W21 | A changed export fails, but some of it is the network's word | Mended | Both hold, since the seal covers what is not recomputed. API.md now speaks of older records |
-| W22 | An incident pays once, within a limit | Fixed, and a limit | [PAY10](bugs/PAY10-a-payment-escapes-the-limit.md), [SUM5](bugs/SUM5-a-deductible-falls-on-the-first-claim.md). A final payment cannot be taken back, and a period never passes its highest limit |
+| W22 | An incident pays once, within a limit | Fixed, a limit, and open | [PAY10](bugs/PAY10-a-payment-escapes-the-limit.md), [SUM5](bugs/SUM5-a-deductible-falls-on-the-first-claim.md). A final payment cannot be taken back, and a period never passes its highest limit. Open: CASH12, DEBT8 and LEFT3 |
 | W23 | A covered incident is paid, but a bare day may not be | Fixed, and a limit | Row 30 |
-| W24 | A watched policy needs no claims | Fixed, and a limit | [SUM8](bugs/SUM8-a-watch-gets-less-than-claims-by-hand.md). Nobody looks between checks. A payer can still pause its watches, which was not examined |
+| W24 | A watched policy needs no claims | Fixed, a limit, and open | [SUM8](bugs/SUM8-a-watch-gets-less-than-claims-by-hand.md). Nobody looks between checks. A payer can still pause its watches, which was not examined. Open: LIFE7, and row 14 |
 | W25 | A payer cannot shut its claimant out | Fixed, and open | Row 25 |
 | W26 | A payer cannot move away from a loss | Fixed in part | [PAY9](bugs/PAY9-a-move-poisons-the-state.md), [PAY15](bugs/PAY15-a-move-holds-a-loss-for-months.md), [SUM1](bugs/SUM1-a-look-back-came-too-late.md), [SUM9](bugs/SUM9-a-kept-loss-is-outside-cover.md). For watches, see row 14. With no `incident`, nothing dates a loss |
 | W27 | A change or a load is all or none, for one request | Fixed in part | [PAY6](bugs/PAY6-amend-by-filter-skips-silently.md) and [PAY7](bugs/PAY7-filters-cannot-be-run-again.md) make it safe to run again. One change across requests was not tried |

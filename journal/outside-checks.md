@@ -419,4 +419,39 @@ Those of `P8.reason` are three claims on one story, which by chance began at exa
 The policy had been paid for the same incident under another name, a day later. The two spans reach over 74 hours, and an incident is 72, so the claims ended undetermined, by rule 11.
 Nothing more was owed. But their `cause` is `disagreement`, though the honest seats agreed. The row is unchanged.
 
-**Seed 685034 and three whole new seeds are still to be run.**
+## Seeds 221607 and 685034 again, at fe2fbafc
+
+Each network was run once, five at a time, on eight cores that other tests shared. That was too few. **Both seeds failed.** No result was lost, changed, came out of order or was paid wrongly.
+The plan `change` found no turn in the first, nor `recover` in the second.
+
+| row | 221607, of 89,766 claims | 685034, of 69,762 | cause |
+|---|---|---|---|
+| `R6` | 7 | 6 | The checker's. It wanted seats awaited under `pays: once` and `every_time`, and rule 11 does not. It now wants that there only if the terms may change within the span. Those records then pass it |
+| `Z3` | 1 | none | The checker's. A node that SIGTERM was stopping answered 503. Only that reply, from that process, is now taken as no reply |
+| `P8.calm` | 2 | 3 | The checker's own web was starved: its median reply took 4 to 17 s, and a page gets 5 |
+| `R21` | none | 1 | So it was, at 11 s, while an appeal waited for deleted pages. The payout ended undetermined after twice its patience |
+| `O2` | none | 1 | After six damaged disks, 19 nodes were not all ready within 164 s. All then said that they had caught up, and were ready at the next look. It was not traced |
+
+The last three rows are unchanged, and no run on an idle machine has cleared them. `P8.uncited` held in 28 and 18 cases.
+
+`Z18`, `Z19`, `Z35`, `Z42` and `Z54` came after these runs, with five trials and a new specimen, of seed 603835. It breaks no row.
+
+## The same seeds at f25c97b0
+
+They ran two to four networks at a time, each once, on eight cores that were still full. **685034 broke `Z44` once.** Its networks b, c and g were not run.
+
+| seed | networks | acknowledged | faults | never struck |
+|---|---|---|---|---|
+| 221607 | all ten | 96,416 | 125 | `recover` on d |
+| 685034 | d, i, j | 18,580 | 30 | `recover` on d |
+| 685034 | a, e, f, h | 46,300 | 56 | |
+
+**`Z44`, on e.** A policy was made just after a recovery from old images, watched every 5 s, and cancelled. Its sites then gave 44.25 hours against a threshold of 45.06, and 24 s later 45.875, while all four nodes were starved.
+No claim was opened in the 283 s until the watch was ended, 175 s of them after all else had ended, so 500 was never paid. The record does not hold the watch's finding. It was the product's fault: [WATCH1](bugs/WATCH1-skipped-sites-hid-a-correction.md).
+
+So `P8.calm`, `R21` and `O2` did not show again, and that clears nothing: their records are gone, and d's faults fell otherwise this time.
+
+- **`R21`** was sought with real judges on a simulated clock, with deleted pages and a patience of 45 s. The payout stood with replies of up to 17 s, with any one outage of up to 40 s, and with a fifth of all fetches failing. With half failing throughout, one run in ten ended as the real one had: undetermined after over twice the patience, with a reason that names only a missing page. That is a fault which outlasts the patience, though its reason does not show so.
+- **`O2`** is still untraced. `/readyz` also fails while a node's batches take over 10 s to come back, and the checker gives it 3 s. Either would fit nodes that say they have caught up.
+
+`Z54` excused a node's webhook at every recovery after one that it came to with an old disk. The excuse now lapses at the next, once the webhook has been seen to go on.

@@ -83,7 +83,13 @@ func (c *Contract) creditFor(revision int) (credit int64) {
 // relief returns as much of the credit as makes up for the deductible that an incident bore, and can be paid now.
 func (c *Contract) relief(p *placement, basis payout.Basis, ruling contract.Ruling) int64 {
 	credit, had := c.creditFor(ruling.Terms), basis.Had
-	if credit == 0 || !hasDeductible(p.asCase.Template()) || had.Owed >= had.Awarded || ruling.Award < had.Awarded {
+	if credit == 0 || !hasDeductible(p.asCase.Template()) || had.Owed >= had.Awarded {
+		return 0
+	}
+	// A lesser claim leaves the credit to the greatest, unless later terms gave that award, which then cannot be had again.
+	isLesser := ruling.Award < had.Awarded
+	byLaterTerms := func(s portion) bool { return s.Revision > ruling.Terms && s.Had.Awarded > 0 }
+	if isLesser && (!hasAggregate(p.asCase.Template()) || !slices.ContainsFunc(p.event.Portions, byLaterTerms)) {
 		return 0
 	}
 	p.work += 2 * p.asCase.Template().Work.Settle
@@ -92,7 +98,11 @@ func (c *Contract) relief(p *placement, basis payout.Basis, ruling contract.Ruli
 	if err != nil || failure != nil {
 		return 0
 	}
-	return max(min(credit, owedNow-had.Owed, plus(basis.Room(), had.Paid)-payment.Worth), 0)
+	relief := max(min(credit, owedNow-had.Owed, plus(basis.Room(), had.Paid)-payment.Worth), 0)
+	if isLesser && min(payment.Worth+relief, ruling.Award) <= had.Paid {
+		return 0
+	}
+	return relief
 }
 
 // mostLater bounds the later incidents whose deductible an earlier one takes over.

@@ -26,6 +26,11 @@ func (c *Contract) draw(ask *Ask, p *placement, around []event) {
 		both := o.Span.Join(anchor)
 		return !p.event.IsPartial && both.Last-both.First <= p.incident.Within
 	}
+	hours := anchor
+	if !isPart(offer{Span: p.span}) { // The claim may have hours of its own.
+		hours = hours.Join(p.span)
+	}
+	hours.First, hours.Last = hours.First-p.incident.Reach(), hours.Last+p.incident.Reach()
 	others := slices.DeleteFunc(around, func(e event) bool {
 		isOwn := e.Anchor == p.event.Anchor && !c.overlooks(ask, p.incident, e)
 		return isOwn || !slices.ContainsFunc(e.Offers, mayBePart)
@@ -43,15 +48,15 @@ func (c *Contract) draw(ask *Ask, p *placement, around []event) {
 			reaches, p.event.Untraced = mayBePart, slices.Concat(p.event.Untraced, e.Untraced)
 			p.event.Carried = p.event.Carried || e.Carried
 			moved := e.handOver(&p.event, isPart)
-			if slices.ContainsFunc(e.Offers, mayBePart) { // See [event.lend].
-				e.absorb(portion{Revision: anyRevision, Had: moved})
+			if slices.ContainsFunc(e.Offers, mayBePart) {
+				e.noteLoan(hours, moved)
 			}
 		} else if !e.excludes(p.asCase.Template().IncidentAt(p.span.First), p.asCase.Template().IncidentAt(p.span.Last)) {
 			continue // The claim has been held to all of its money.
 		}
 		for i, o := range e.Offers {
 			if reaches(o) {
-				e.lend(&p.event, i, c.need(p))
+				e.noteLoan(hours, e.lend(&p.event, i, c.need(p)))
 			}
 		}
 		p.event, p.drawn = p.event.under(c, p.ruling.Terms), append(p.drawn, e)
@@ -86,19 +91,35 @@ func (e *event) transfer(to *event, o offer) payout.Tally {
 	return had
 }
 
-// lend counts up to so much of an offer toward another event, for good. An offered event still holds that against offered claims, since the two may be one.
-func (e *event) lend(to *event, i int, most payout.Tally) {
+// lend counts up to so much of an offer toward another event, for good.
+func (e *event) lend(to *event, i int, most payout.Tally) (lent payout.Tally) {
 	part := e.Offers[i]
 	part.Had = part.Had.UpTo(most)
 	if part.Had == (payout.Tally{}) {
-		return
+		return lent
 	}
 	e.Offers = slices.Clone(e.Offers)
 	e.Offers[i].Had = e.Offers[i].Had.Beyond(part.Had)
-	lent := e.transfer(to, part)
-	if e.Offered {
-		e.absorb(portion{Revision: anyRevision, Had: lent})
+	return e.transfer(to, part)
+}
+
+// noteLoan has an offered event remember money that has gone to another, and the hours in which a part of that one may begin.
+func (e *event) noteLoan(hours contract.Span, lent payout.Tally) {
+	if e.Offered && lent != (payout.Tally{}) {
+		e.Loans = withOffer(e.Loans, offer{Span: hours, Revision: anyRevision, Had: lent})
 	}
+}
+
+// facing returns the event as a claim that began within a span finds it. A loan counts against one that may be part of the borrower,
+// or an offer could be paid again. Against one that is surely apart it does not, or the same money would count against two incidents.
+func (e event) facing(span contract.Span) event {
+	e.lent = nil
+	for _, loan := range e.Loans {
+		if loan.gap(span) <= 0 {
+			e.lent = append(e.lent, portion{Revision: loan.Revision, Had: loan.Had})
+		}
+	}
+	return e
 }
 
 // keepDrawn stores what is left of the events that a claim has drawn on. One gives way if the claim's own has its anchor.

@@ -163,6 +163,9 @@ func withEdition(args []byte, edition int) []byte {
 	return merge(args, fmt.Appendf(nil, `{%q:%d}`, EditionArg, edition))
 }
 
+// editionKey is that of a question which the network asks under an earlier edition, from 1.
+func editionKey(key string, edition int) string { return fmt.Sprintf("%s/edition-%d", key, edition) }
+
 // cutEdition returns args without the [EditionArg], and that as JSON if they have one.
 func cutEdition(args []byte) (rest, edition []byte) {
 	if !bytes.Contains(args, []byte(EditionArg)) {

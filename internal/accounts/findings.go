@@ -10,7 +10,7 @@ import (
 )
 
 // An answer within the tolerance of the finding is noise, or a small correction. It is heard surely once nearStreak
-// checks running have given it, or farStreak have not given the finding. Each such hearing
+// checks running have given it, or farStreak more have differed from the finding than have given it. Each such hearing
 // that finds something else doubles both, or noise would have a close call heard all the time.
 const nearStreak, farStreak = 3, 30
 
@@ -22,14 +22,16 @@ type finding struct {
 	At     int64
 	Told   int64 // when a watch got this copy of it
 	Lapsed bool  // it found only silence, past the deadline. That leaves a report that was found before as the answer.
+
+	isPassed bool // by one policy, while it rests from claims that have left the finding due: see [Books.worthPast]
 }
 
 // A doubt follows the answers that differ from a finding, until a sure count has spoken.
 type doubt struct {
 	_       struct{} `cbor:",toarray"`
 	Answer  []byte   // packed, with the gist of its votes
-	Streak  int      // checks running that gave it
-	Unlike  int      // checks running that did not give the finding
+	Streak  int      // checks running that gave it, or left the finding
+	Unlike  int      // by how many the checks that did not give the finding lead those that did
 	Tries   int      // sure hearings that did not bear a small correction out
 	Splits  int      // checks running on which the validators disagreed
 	Confirm int64    // from when a check with a sure count is due, or 0
@@ -52,9 +54,10 @@ func (b *Books) weigh(u *subject, asCase *contract.Case, found Finding) {
 		votes = sampleOf(found.Votes)
 	}
 	// Claims go by what each site states, and a correction there can leave the middle answer as it was.
-	packed := slices.Concat(template.Pack(answer), votes.gist())
+	is, was := votes.essence(asCase), u.Finding.Votes.essence(asCase)
+	packed := slices.Concat(template.Pack(answer), is.gist())
 	far := err != nil || lapsed != u.Finding.Lapsed || !asCase.Alike(settled, answer)
-	differs := far || !bytes.Equal(packed, slices.Concat(template.Pack(settled), u.Finding.Votes.gist()))
+	differs := far || !bytes.Equal(packed, slices.Concat(template.Pack(settled), was.gist()))
 	recheck := slices.ContainsFunc(u.Sharers, b.wantsRecheck)
 	switch d := &u.Doubt; {
 	case found.Sure && (far || recheck || d.Confirm != 0):
@@ -76,7 +79,7 @@ func (b *Books) weigh(u *subject, asCase *contract.Case, found Finding) {
 				b.tell(u, &u.Sharers[i], b.Now.Unix)
 			}
 		}
-	case far || recheck || d.persists(packed, differs) || differs && slices.ContainsFunc(u.Sharers, u.owesNews):
+	case far || recheck || d.persists(packed, differs, is.leaves(was)) || differs && slices.ContainsFunc(u.Sharers, u.owesNews):
 		d.Confirm = b.Now.Unix + 1
 		b.scheduleCheck(u, d.Confirm)
 	}
@@ -115,14 +118,15 @@ func (b *Books) findingOf(owner string, subject [16]byte) *finding {
 }
 
 // persists takes an answer that is within the tolerance of the finding, and reports whether it is time to hear that surely.
-func (d *doubt) persists(packed []byte, differs bool) bool {
+// Honest models differ a little, so that checks may never agree exactly. One whose seats have left the finding's votes agrees that it is wrong.
+func (d *doubt) persists(packed []byte, differs, hasLeft bool) bool {
 	if !differs {
-		*d = doubt{Tries: d.Tries}
+		*d = doubt{Tries: d.Tries, Unlike: max(d.Unlike-1, 0)} // Liars lead some checks, and can have those give it.
 		return false
 	}
-	if !bytes.Equal(packed, d.Answer) {
-		d.Answer, d.Streak = packed, 0
+	if !hasLeft && !bytes.Equal(packed, d.Answer) {
+		d.Streak = 0
 	}
-	d.Streak, d.Unlike = d.Streak+1, d.Unlike+1
+	d.Answer, d.Streak, d.Unlike = packed, d.Streak+1, d.Unlike+1
 	return d.Streak >= nearStreak<<d.Tries || d.Unlike >= farStreak<<d.Tries
 }

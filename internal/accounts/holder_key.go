@@ -3,6 +3,7 @@ package accounts
 import (
 	"crypto/ed25519"
 	"encoding/hex"
+	"encoding/json"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -33,7 +34,12 @@ func (b *Books) planNewHolderKey(v *visit, c *Contract, m *moving) (*edit, *Refu
 		return nil, refusal(Conflict, "holder", "the policy has no holder, and no party can be added")
 	case v.App != c.Owner:
 	case c.Holder.Equal(key):
-		c.Proposal = nil
+		e.work = func() *Refusal {
+			if e.label == "" || c.proposesKey() { // A filter that is run again leaves proposed terms alone.
+				c.Proposal = nil
+			}
+			return nil
+		}
 		return e, nil
 	case !m.Propose:
 		return nil, needsConsent("it gives the holder another key")
@@ -54,6 +60,14 @@ func (b *Books) planNewHolderKey(v *visit, c *Contract, m *moving) (*edit, *Refu
 		}
 	}
 	return e, nil
+}
+
+func (c *Contract) proposesKey() bool {
+	var proposed record.MoveBody
+	if c.Proposal != nil {
+		_ = json.Unmarshal(c.Proposal.Move, &proposed) // The books have spelled it.
+	}
+	return proposed.Holder != ""
 }
 
 func (b *Books) indexHolder(c *Contract) {

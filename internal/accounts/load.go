@@ -62,7 +62,7 @@ func (b *Books) loadUntaken(r *stream.Untaken) {
 	key, live := b.Key(r.App, r.Signer)
 	name := signedName(r.App, key, r.Request)
 	if before := b.refused(name); live && r.Until > b.Now.Unix && (before == nil || before.Until < r.Until) {
-		b.keepRefusal(name, r.Until, &Refusal{Code: Forbidden, Field: "signature"})
+		b.keepRefusal(name, &refused{Until: r.Until, Code: Forbidden, Field: "signature"})
 	}
 }
 
@@ -132,19 +132,25 @@ func (c *Contract) loadPeriods(template *contract.Template, now int64) {
 	}
 }
 
-// loadWatch works the subject out again, since new rules may group policies otherwise.
+// loadWatch works the subject out again, since new rules may group policies otherwise. Earlier rules watched no older edition.
 func (b *Books) loadWatch(c *Contract, terms *contract.Terms, was *stream.Watch) (refusal *Refusal) {
 	c.Watch, refusal = new(visit).scheduleOf(&record.Schedule{Every: was.Every.String(), Args: was.Args}, b.Template(c.Template), terms)
 	if refusal != nil || was.Pace == 0 {
 		return refusal
 	}
-	c.Watch.Class = c.class()
-	w := cmp.Or(b.watchOf(c), &watch{Owner: c.Owner, Subject: c.Watch.Subject, Claims: progress{Opened: was.Opened}})
-	b.put(c.memberKey(), member{Every: was.Pace, Question: was.Claim, Began: was.Began, Award: was.Award, Due: effort{Misses: was.Misses, Rested: was.Rested}, Unasked: was.Unasked})
+	c.Watch.Class = c.asNewest().class()
+	w := cmp.Or(b.watchOf(c.asNewest()), &watch{Owner: c.Owner, Subject: c.Watch.Subject})
+	w.Claims.Opened = cmp.Or(w.Claims.Opened, was.Opened)
+	b.put(c.asNewest().memberKey(), member{Every: was.Pace, Question: was.Claim, Began: was.Began, Award: was.Award, Due: effort{Misses: was.Misses, Rested: was.Rested}, Unasked: was.Unasked})
 	b.recount(w, was.Pace, +1)
-	if w.Policies == 1 {
+	if !w.HasFinding {
 		b.loadFinding(w, was)
 	}
+	b.watchOlder(new(visit), c)
+	for _, older := range c.asOlder() {
+		b.rejoin(older, nil)
+	}
+	b.slowOlder(c)
 	return nil
 }
 

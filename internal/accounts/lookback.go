@@ -19,10 +19,11 @@ import (
 
 // A lookBack is such a claim, while it has editions left to be asked under. It lives on the shelf.
 type lookBack struct {
-	_        struct{} `cbor:",toarray"`
-	Contract string
-	Claim    record.Submission
-	Editions []int // by the moves before each
+	_           struct{} `cbor:",toarray"`
+	Contract    string
+	Claim       record.Submission
+	Editions    []int // by the moves before each
+	IsClaimants bool
 }
 
 // claimsLead is how long a claim may take to be answered, before it is asked under earlier editions all the
@@ -30,21 +31,31 @@ type lookBack struct {
 const claimsLead = 30 * time.Second
 
 // LookBackSoon takes a question that has no answer yet. Its payer's new sources could keep it so for days.
-func (b *Books) LookBackSoon(ask *Ask) { b.planLookBack(ask, 0, claimsLead) }
+func (b *Books) LookBackSoon(ask *Ask) { b.planLookBack(ask, "", 0, claimsLead) }
 
 // LookBack takes each answer that comes to stand. That gives a beginning, in Unix seconds, or else that is 0.
-func (b *Books) LookBack(ask *Ask, began int64) { b.planLookBack(ask, began, 0) }
+func (b *Books) LookBack(ask *Ask, began int64) { b.planLookBack(ask, "", began, 0) }
 
-func (b *Books) planLookBack(ask *Ask, began int64, after time.Duration) {
+// LookBackOnAppeal takes an appeal on the claimant's side, by its number. What it brings is news to the earlier
+// editions too, whose questions may be final by now, so they are asked anew. Its links go before the claim's.
+func (b *Books) LookBackOnAppeal(ask Ask, number int, app string, links []string, began int64) {
+	cited := slices.DeleteFunc(slices.Clone(ask.Links), func(link string) bool { return slices.Contains(links, link) })
+	links = slices.Concat(links, cited)
+	ask.App, ask.Links = app, links[:min(len(links), record.MaxLinks)]
+	b.planLookBack(&ask, fmt.Sprint("/appeal-", number), began, 0)
+}
+
+func (b *Books) planLookBack(ask *Ask, keySuffix string, began int64, after time.Duration) {
 	if ask.Edition.Moves == 0 {
 		return
 	} else if _, named := cutEdition(ask.Args); named != nil {
 		return
 	}
 	c := b.Peek(ask.Contract)
-	claim := record.Submission{App: Watcher, Key: ask.ID.String(), Args: ask.Args, Metadata: ask.Metadata, Links: ask.Links}
-	name, back := ask.Owner+"\x00"+ask.ID.String(), lookBack{Contract: ask.Contract, Claim: claim}
+	claim := record.Submission{App: Watcher, Key: ask.ID.String() + keySuffix, Args: ask.Args, Metadata: ask.Metadata, Links: ask.Links}
+	name, back := ask.Owner+"\x00"+claim.Key, lookBack{Contract: ask.Contract, Claim: claim}
 	isClaimants := ask.App != ask.Owner && ask.App != Watcher
+	back.IsClaimants = isClaimants
 	waiting := cmp.Or(shelving.Decode[lookBack](b.host.Shelf.Get(askBackSection.key(name))), new(lookBack)).Editions
 	for moves, move := range slices.Backward(c.Moves[:ask.Edition.Moves]) {
 		template := b.Template(move.Template)
@@ -82,10 +93,10 @@ func (b *Books) askBack(s *shift, name string) {
 		return
 	}
 	b.host.Shelf.Delete(askBackSection.key(name))
-	ask, edition := &Ask{Submission: back.Claim, Sure: true}, back.Editions[0]+1
+	ask, edition := &Ask{Submission: back.Claim, Sure: true, ForClaimant: back.IsClaimants}, back.Editions[0]+1
 	c := b.fetch(s, back.Contract)
 	args := b.Template(c.Moves[edition-1].Template).parsed.CarryArgs(ask.Args)
-	ask.Key, ask.Args = fmt.Sprintf("%s/edition-%d", ask.Key, edition), withEdition(args, edition)
+	ask.Key, ask.Args = editionKey(ask.Key, edition), withEdition(args, edition)
 	if refusal := b.open(s, c, ask); refusal == nil || refusal.Code == Invalid {
 		back.Editions = back.Editions[1:]
 	}

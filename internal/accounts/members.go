@@ -45,7 +45,7 @@ func (m *member) effort(isBehind bool) *effort {
 // serves them all. A policy that has been changed has its own. It can be short: whoever made two collide would only fool itself.
 type class [8]byte
 
-func (c *Contract) class() class {
+func (c watched) class() class {
 	first := &c.History[0]
 	times, own := appendTime(appendTime(appendTime(nil, first.From), first.Until), int64(c.Waiting)), c.ID
 	if c.isAsMade() {
@@ -57,14 +57,14 @@ func (c *Contract) class() class {
 
 func (c *Contract) isAsMade() bool { return len(c.History) == 1 && len(c.Moves) == 0 }
 
-func (c *Contract) memberKey() []byte {
+func (c watched) memberKey() []byte {
 	return slices.Concat(memberSection.key(watchName(c.Owner, c.Watch.Subject)), c.Watch.Class[:], []byte(c.ID))
 }
 
 // cutMember takes the end of a member's key apart.
 func cutMember(key []byte) (_ class, id string) { return class(key), string(key[len(class{}):]) }
 
-func (b *Books) member(c *Contract) *member {
+func (b *Books) member(c watched) *member {
 	if c.Watch == nil || c.Watch.Class == (class{}) {
 		return nil
 	}
@@ -73,7 +73,7 @@ func (b *Books) member(c *Contract) *member {
 
 // Members returns the ids of a few of the policies that share a watch.
 func (b *Books) Members(w *Watch, most int) []string {
-	return slices.Sorted(slices.Values(b.members(w.Owner, w.Subject, most)))
+	return slices.Compact(slices.Sorted(slices.Values(b.members(w.Owner, w.Subject, most))))
 }
 
 func (b *Books) members(owner string, subject [16]byte, most int) (ids []string) {
@@ -85,17 +85,26 @@ func (b *Books) members(owner string, subject [16]byte, most int) (ids []string)
 }
 
 // storeWatched stores a contract that is new or has changed, and has it checked on its schedule, if it asks for one.
-// Its schedule must have the class under which it is a member, if it is one.
-func (b *Books) storeWatched(c *Contract) {
-	m := b.member(c)
-	if m != nil {
-		b.host.Shelf.Delete(c.memberKey())
-	}
-	if c.Watch != nil {
+// Each schedule must have the class under which it is a member, if it is one.
+func (b *Books) storeWatched(policy *Contract) {
+	all := policy.asWatched()
+	members := make([]*member, len(all))
+	for i, c := range all {
+		members[i] = b.member(c)
+		if members[i] != nil {
+			b.host.Shelf.Delete(c.memberKey())
+		}
 		c.Watch.Class = c.class()
 	}
-	b.store(c)
-	isOnSchedule := c.Watch != nil && b.isOnSchedule(c)
+	b.store(policy)
+	for i, c := range all {
+		b.rejoin(c, members[i])
+	}
+}
+
+// rejoin takes what its watch knew of a policy that has been stored, or nil.
+func (b *Books) rejoin(c watched, m *member) {
+	isOnSchedule := b.isOnSchedule(c)
 	switch {
 	case m != nil:
 		if isOnSchedule {
@@ -104,13 +113,13 @@ func (b *Books) storeWatched(c *Contract) {
 		m.Plain = false
 		b.planReview(c, m, b.Now.Unix)
 		b.put(c.memberKey(), m)
-	case isOnSchedule:
+	case isOnSchedule || c.isOlder():
 		b.enter(c, &member{Every: c.Watch.Every})
 	}
 }
 
 // enter makes a policy a member of its watch.
-func (b *Books) enter(c *Contract, m *member) {
+func (b *Books) enter(c watched, m *member) {
 	w := b.watchOf(c)
 	if w == nil {
 		w = &watch{Owner: c.Owner, Subject: c.Watch.Subject}
@@ -123,7 +132,7 @@ func (b *Books) enter(c *Contract, m *member) {
 }
 
 // leave returns what its watch knew of a policy, or nil if it was no member.
-func (b *Books) leave(c *Contract) *member {
+func (b *Books) leave(c watched) *member {
 	m := b.member(c)
 	if m != nil {
 		b.host.Shelf.Delete(c.memberKey())
@@ -132,17 +141,24 @@ func (b *Books) leave(c *Contract) *member {
 	return m
 }
 
-// reschedule follows a policy to a new schedule. If that has another subject, it leaves its watch, and returns what that knew of it.
-func (b *Books) reschedule(before, c *Contract) (left *member) {
-	if before.Watch == nil || c.Watch == nil || c.Watch.Subject != before.Watch.Subject {
-		return b.leave(before)
+// reschedule follows a policy to new schedules. It stays a member where one has the same subject, and is for the same edition or for the newest again.
+func (b *Books) reschedule(before, c *Contract) {
+	all := c.asWatched()
+	for _, was := range before.asWatched() {
+		heir := slices.IndexFunc(all, func(is watched) bool {
+			hasEnded := !was.isOlder() && is.Watch.Edition == len(before.Moves)+1
+			return is.Watch.Subject == was.Watch.Subject && (is.Watch.Edition == was.Watch.Edition || hasEnded)
+		})
+		if heir < 0 {
+			b.leave(was)
+		} else {
+			all[heir].Watch.Class = was.Watch.Class
+		}
 	}
-	c.Watch.Class = before.Watch.Class
-	return nil
 }
 
 // setPace leaves it to its caller to store the member.
-func (b *Books) setPace(c *Contract, m *member, every time.Duration) {
+func (b *Books) setPace(c watched, m *member, every time.Duration) {
 	if m.Every != every {
 		w := b.watchOf(c)
 		b.recount(w, every, +1)
@@ -151,16 +167,24 @@ func (b *Books) setPace(c *Contract, m *member, every time.Duration) {
 	}
 }
 
-// reconsider has a policy held against its watch's finding in one of the next blocks.
-func (b *Books) reconsider(c *Contract) {
-	if m := b.member(c); m != nil {
-		b.planReview(c, m, b.Now.Unix)
-		b.put(c.memberKey(), m)
+// reconsider has a policy held against its watches' findings in one of the next blocks.
+func (b *Books) reconsider(policy *Contract) {
+	b.reconsiderWhere(policy, func(*member) bool { return true })
+}
+
+func (m *member) mayBeDueMore() bool { return !m.Plain }
+
+func (b *Books) reconsiderWhere(policy *Contract, isWanted func(*member) bool) {
+	for _, c := range policy.asWatched() {
+		if m := b.member(c); m != nil && isWanted(m) {
+			b.planReview(c, m, b.Now.Unix)
+			b.put(c.memberKey(), m)
+		}
 	}
 }
 
 // planReview has a policy held against the finding at some time, unless it will be before then. Its caller stores the member.
-func (b *Books) planReview(c *Contract, m *member, at int64) {
+func (b *Books) planReview(c watched, m *member, at int64) {
 	at = max(at, b.Now.Unix+1)
 	if m.Review == 0 || at < m.Review {
 		m.Review = at
@@ -187,15 +211,16 @@ func (b *Books) Undetermined(ask *Ask, byFault bool) {
 }
 
 // claimant returns the member whose latest claim a question is, or nil.
-func (b *Books) claimant(ask *Ask) (*Contract, *member) {
+func (b *Books) claimant(ask *Ask) (watched, *member) {
 	if ask.App != Watcher {
-		return nil, nil
+		return watched{}, nil
 	}
-	c := b.Peek(ask.Contract)
-	if m := b.member(c); m != nil && m.Question == ask.ID {
-		return c, m
+	for _, c := range b.Peek(ask.Contract).asWatched() {
+		if m := b.member(c); m != nil && m.Question == ask.ID {
+			return c, m
+		}
 	}
-	return nil, nil
+	return watched{}, nil
 }
 
 // claimEnded leaves it to the policy's events to say what it has had.

@@ -231,7 +231,7 @@ func (m *moving) whyConsent(before, after *Contract, now int64) string {
 	case !m.to.parsed.UpdatesStateAs(m.from.parsed):
 		return "it changes settle.state, and earlier incidents share the state"
 	case !m.to.parsed.TakesArgsOf(m.from.parsed):
-		return "it drops or changes an arg, so a claim could not be asked under the old edition too"
+		return "it drops or changes an arg, or requires a new one, so one claim could not be asked under both editions"
 	case m.delays:
 		return "its longer appeal_window or patience could hold up the claims on earlier incidents"
 	}
@@ -265,10 +265,14 @@ func (m *moving) apply(b *Books, v *visit, c *Contract, now int64) *Refusal {
 	}
 	was := c.Watch
 	c.Watch, refused = v.scheduleOf(&record.Schedule{Every: was.Every.String(), Args: was.Args}, m.to, c.termsOf(m.to.parsed, len(c.History)-1))
-	if refused == nil && c.Watch.Subject == was.Subject {
+	if refused != nil {
+		return refused
+	}
+	if c.Watch.Subject == was.Subject {
 		c.Watch.Class = was.Class
 	}
-	return refused
+	b.watchOlder(v, c)
+	return nil
 }
 
 // beginEdition rewrites a history for the new template, and keeps what it had. If that would change nothing, it begins none.
@@ -389,13 +393,15 @@ func (c *Contract) topic(template *Template) string {
 // storeMoved has sweeps and the policy's watch follow it to its new subject.
 func (b *Books) storeMoved(before, c *Contract, left, joined string) {
 	b.changeTopic(before, left, joined)
-	if m := b.member(before); m != nil && len(c.Moves) > len(before.Moves) { // Its claims fell short under another edition.
+	m := b.member(before.asNewest())
+	if m != nil && len(c.Moves) > len(before.Moves) { // Its claims fell short under another edition.
 		m.Due, m.Behind = effort{}, effort{}
-		b.put(before.memberKey(), m)
+		b.put(before.asNewest().memberKey(), m)
 	}
-	if left := b.reschedule(before, c); left != nil {
-		c.Watch.Class = c.class()
-		b.enter(c, &member{Every: left.Every})
+	b.reschedule(before, c)
+	if m != nil && c.Watch.Subject != before.Watch.Subject {
+		c.Watch.Class = c.asNewest().class()
+		b.enter(c.asNewest(), &member{Every: m.Every})
 	}
 	b.storeRevised(c)
 }

@@ -3,6 +3,7 @@ package accounts_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/tallyhall/tallyhall/internal/known"
@@ -77,4 +78,33 @@ func TestALossThatIsDatedBetterNoLongerCutsTheNext(t *testing.T) {
 	day, exact, next := telling{1, first, 40, true}, telling{1, first, 40, false}, telling{1, first + 97, 50, false}
 	tell(t, "", day, exact, next, day, exact, next).wantPaid(9000)
 	tell(t, "", day, next, exact, next, day, exact).wantPaid(9000)
+}
+
+// The offer is known by its day, and may be one incident with either of two losses that are surely apart.
+func TestAnOfferThatIsLentCountsOnlyWithinTheBorrowersHours(t *testing.T) {
+	midnight := 240 - dawn.Hour() + 1
+	before, after := telling{1, midnight - 60, 8, false}, telling{2, midnight + 40, 8, false}
+	offered := func(size int) telling { return telling{2, midnight + 12, size, true} }
+	for name, c := range map[string]struct {
+		claims []telling
+		total  int64
+	}{
+		"the other loss is paid":         {[]telling{offered(8), before, after}, 1600},
+		"it has what was not lent":       {[]telling{offered(12), before, after}, 1600},
+		"a great offer covers both":      {[]telling{offered(50), before, after}, 5000},
+		"if it came first, it is repaid": {[]telling{offered(8), after, before, after}, 1600},
+		"a close call is not paid again": {[]telling{offered(8), before, {2, before.at + 80, 8, false}}, 800},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tell(t, "", c.claims...).wantPaid(c.total)
+			tell(t, "", slices.Concat(c.claims, c.claims)...).wantPaid(c.total)
+			tell(t, "half", slices.Concat(c.claims, c.claims)...).wantPaid(c.total / 2)
+		})
+	}
+}
+
+func TestALossThatAnOfferCoveredIsPaidOnceAnEarlierOneHasTakenThatOver(t *testing.T) {
+	known.Bug(t, "LEFT3", "it paid 800")
+	midnight := 240 - dawn.Hour() + 1
+	tell(t, "", telling{2, midnight + 12, 8, true}, telling{2, midnight + 40, 8, false}, telling{1, midnight - 60, 8, false}).wantPaid(1600)
 }

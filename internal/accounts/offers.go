@@ -41,18 +41,20 @@ func (o offer) gap(span contract.Span) int64 {
 	return max(span.First-o.Span.Last, o.Span.First-span.Last)
 }
 
-func (e *event) noteOffer(o offer) {
-	e.Offers = slices.Clone(e.Offers)
-	i := slices.IndexFunc(e.Offers, func(known offer) bool { return known.Span == o.Span && known.Revision == o.Revision })
-	if i < 0 && len(e.Offers) < mostOffers {
-		e.Offers = append(e.Offers, o)
-		return
+func (e *event) noteOffer(o offer) { e.Offers = withOffer(e.Offers, o) }
+
+func withOffer(offers []offer, o offer) []offer {
+	offers = slices.Clone(offers)
+	i := slices.IndexFunc(offers, func(known offer) bool { return known.Span == o.Span && known.Revision == o.Revision })
+	if i < 0 && len(offers) < mostOffers {
+		return append(offers, o)
 	} else if i < 0 {
-		i = slices.Index(e.Offers, slices.MinFunc(e.Offers, func(x, y offer) int { return cmp.Compare(x.gap(o.Span), y.gap(o.Span)) }))
+		i = slices.Index(offers, slices.MinFunc(offers, func(x, y offer) int { return cmp.Compare(x.gap(o.Span), y.gap(o.Span)) }))
 	}
-	known := &e.Offers[i]
+	known := &offers[i]
 	known.Span = contract.Span{First: min(known.Span.First, o.Span.First), Last: max(known.Span.Last, o.Span.Last)}
 	known.Had = known.Had.Plus(o.Had)
+	return offers
 }
 
 // confirm takes what a trusted claim is worth. So much has been counted against this loss, and no offer may take it away to another.

@@ -1,6 +1,8 @@
 package accounts_test
 
 import (
+	"cmp"
+	"fmt"
 	"testing"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
@@ -50,6 +52,12 @@ func TestOneOfferedPaymentDeniesOneLossAtMost(t *testing.T) {
 	}}.play(t, manner{})
 	p.claimOnce()
 	p.wantPaid(4000)
+	for range 2 { // The first offer is worth 100 more than the loss that it goes with.
+		p.take(payerClaims(403, 170))
+		p.take(payerClaims(403, 242))
+		p.claimOnce()
+		p.wantPaid(4100)
+	}
 }
 
 func TestAnOfferThatOneLossHasHadIsNotHeldAgainstTheNext(t *testing.T) {
@@ -160,6 +168,20 @@ func TestAMoveByFilterThatIsRunAgainDropsNoProposal(t *testing.T) {
 	p.change(record.Move, []byte(`{"params":{"mirror":"new"}}`))
 	if p.books.Peek("p").Proposal == nil {
 		t.Error("the proposal is gone")
+	}
+}
+
+func TestAHoldersKeyByFilterDropsNoProposalOfTerms(t *testing.T) {
+	p := life{}.play(t, manner{})
+	holder := func(name string) string { return fmt.Sprintf(`"holder":"%x"`, []byte(publicOf(name))) }
+	p.send("insurer", record.Create, "storm@1", `[{"id":"held","params":{},`+holder("ada")+`}]`)
+	for proposal, stays := range map[string]bool{`"params":{"payout":200},"earlier":"replace"`: true, holder("bob"): false} {
+		refused := cmp.Or(
+			p.send("insurer", record.Move, "held", `{`+proposal+`,"propose":true}`),
+			p.send("insurer", record.ChangeAll, "", `{"contracts":["held"],"filter":{"id":"held"},"move":{`+holder("ada")+`,"propose":true}}`))
+		if left := p.books.Peek("held").Proposal; refused != nil || (left != nil) != stays {
+			t.Errorf("of the proposal %s, %v is left: %v", proposal, left, refused)
+		}
 	}
 }
 

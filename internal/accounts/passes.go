@@ -108,14 +108,14 @@ func (b *Books) openClaims(s *shift, e entry) {
 // passOver deals with one member, and moves the cursor on. It reads its policy only if what is known of its class does not settle the matter.
 func (b *Books) passOver(p *pass, r row, a *appraisal) *Refusal {
 	p.work += lookupWork
-	class, id := cutMember(r.Key)
+	class, _ := cutMember(r.Key)
 	if class == p.class && p.plain.award == 0 {
 		return nil
 	}
 	if m := shelving.Decode[member](r.Value); class != p.class || !m.hasClaimed(p.plain) {
 		began, before := p.work, *m
-		if a.policy == nil {
-			a.policy, a.bytes = b.load(id)
+		if a.policy.Contract == nil {
+			a.policy, a.bytes = b.loadMember(r)
 		}
 		p.noteFetch(a.bytes)
 		refusal := b.claimOn(p, a, m)
@@ -134,9 +134,15 @@ func (b *Books) passOver(p *pass, r row, a *appraisal) *Refusal {
 	return nil
 }
 
+func (b *Books) loadMember(member row) (_ watched, bytes int) {
+	class, id := cutMember(member.Key)
+	c, bytes := b.load(id)
+	return c.asMember(class), bytes
+}
+
 // An appraisal is what has been worked out ahead for one member. Any part may be missing. It changes only how long a pass takes.
 type appraisal struct {
-	policy *Contract
+	policy watched
 	bytes  int
 	found  *prospect
 	draft  *contract.Draft // of its claim
@@ -180,8 +186,7 @@ func (b *Books) sideBySide(members []int, do func(i int)) {
 
 // appraise only reads the books. Nobody has been charged for it yet, so it leaves a large policy alone.
 func (b *Books) appraise(p *pass, member row, isFirstOfClass bool) (a appraisal) {
-	_, id := cutMember(member.Key)
-	a.policy, a.bytes = b.load(id)
+	a.policy, a.bytes = b.loadMember(member)
 	if a.bytes > maxRecentBytes {
 		return a
 	}
@@ -195,7 +200,7 @@ func (b *Books) appraise(p *pass, member row, isFirstOfClass bool) (a appraisal)
 }
 
 // draftFor returns nil for a policy that has been changed. The others joined their watch by their present terms, and so all have one subject.
-func (b *Books) draftFor(p *pass, c *Contract) *contract.Draft {
+func (b *Books) draftFor(p *pass, c watched) *contract.Draft {
 	if !c.isAsMade() || c.stand(b.Template(c.Template), 1) != nil {
 		return nil
 	}

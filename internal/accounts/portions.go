@@ -27,7 +27,7 @@ func inFull(award int64) payout.Tally { return payout.Tally{Awarded: award, Owed
 // under returns the event as a claim under one revision finds it.
 func (e event) under(c *Contract, revision int) event {
 	e.had = payout.Tally{}
-	for _, s := range slices.Concat(e.Portions, e.beside) {
+	for _, s := range slices.Concat(e.Portions, e.lent, e.beside) {
 		if s.Revision != anyRevision && c.periodOf(s.Revision) != c.periodOf(revision) {
 			s.Had = payout.Tally{Paid: s.Had.Paid}
 		}

@@ -40,7 +40,10 @@ func (b *Books) prospectOf(p *pass, a *appraisal) prospect {
 func (c *Contract) hasEvents() bool { return c.mayHaveEventsFrom(math.MinInt64) }
 
 // worth tries a claim on a policy, and changes nothing that is stored of it. The claim would be asked under any edition that may have kept its incident too.
-func (b *Books) worth(c *Contract, f *finding, draft *contract.Draft) prospect {
+func (b *Books) worth(c watched, f *finding, draft *contract.Draft) prospect {
+	if c.isOlder() {
+		return b.worthAsOlder(c, f)
+	}
 	p, _ := b.worthUnder(c.Under(c.Newest()), f, &Ask{Submission: record.Submission{Args: c.Watch.Args}, draft: draft})
 	for moves, move := range slices.Backward(c.Moves) {
 		template := b.Template(move.Template).parsed
@@ -51,7 +54,7 @@ func (b *Books) worth(c *Contract, f *finding, draft *contract.Draft) prospect {
 			continue
 		}
 		ask := &Ask{Submission: record.Submission{Args: template.CarryArgs(c.Watch.Args)}}
-		kept, isKnown := b.worthUnder(c.Under(c.Edition(moves)), &finding{Answer: f.Answer}, ask)
+		kept, isKnown := b.worthUnder(c.Under(c.Edition(moves)), &finding{Answer: f.Answer, isPassed: f.isPassed}, ask)
 		kept.due = kept.due || !isKnown && move.mayJudge(template, p.began)
 		p.add(kept)
 	}
@@ -59,6 +62,13 @@ func (b *Books) worth(c *Contract, f *finding, draft *contract.Draft) prospect {
 		p.sought = p.incident.Began
 	}
 	return p
+}
+
+// worthPast is [Books.worth] for all but the finding's own beginning. A finding stays due if it is a close call, or if settling
+// holds back what a doubt leaves open. That may last for good, and must not hide every other loss.
+func (b *Books) worthPast(c watched, f finding) prospect {
+	f.isPassed = true
+	return b.worth(c, &f, nil)
 }
 
 // add takes what the same claim would come to under another edition.
@@ -116,18 +126,15 @@ func (b *Books) worthUnder(c *Contract, f *finding, ask *Ask) (p prospect, isKno
 	if p.plain && p.award == 0 {
 		return p, true
 	}
-	var earlier event
-	if c.hasEvents() {
-		earlier = b.eventOf(c.ID, p.incident, ruling.Terms)
-	}
-	if p.incident.Sole && earlier.Award > 0 {
+	if p.incident.Sole && c.hasEvents() && b.eventOf(c.ID, p.incident, ruling.Terms).Award > 0 {
 		refined := b.refined(c, asCase, ruling, found.Shown)
 		return prospect{incident: p.incident, award: p.award, due: refined > 0 && p.award > refined, work: p.work}, true
 	}
 	p.due = ruling.Award > 0 && b.elsewhere(&Ask{Contract: c.ID, Edition: c.edition, Case: asCase}, found) == ""
 	if p.due && c.hasEvents() {
 		claim := placement{asCase: asCase, answer: found.Shown, incident: p.incident}
-		p.due = ruling.Award > b.Peek(c.ID).toBeat(&claim, earlier, ruling)
+		hasHadIt := func(e event) bool { return ruling.Award <= b.Peek(c.ID).toBeat(&claim, e, ruling) }
+		p.due = !slices.ContainsFunc(b.eventsFor(c.ID, p.incident, ruling.Terms, nil), hasHadIt) // See [Contract.join].
 		p.work += claim.work
 	}
 	if p.incident.Sole && !p.due {
@@ -136,18 +143,22 @@ func (b *Books) worthUnder(c *Contract, f *finding, ask *Ask) (p prospect, isKno
 	if p.due && !p.plain && !p.incident.Sole {
 		p.due, p.work = ruling.Award > b.standingAward(c.ID, p.incident), p.work+shelfWork
 	}
+	var passed []contract.Awarded
+	if p.due && f.isPassed {
+		own := found.Began.Join(contract.Span{First: found.Began.Last - p.incident.Tolerance, Last: found.Began.First + p.incident.Tolerance})
+		p.due, passed = false, []contract.Awarded{{Span: own, Began: p.began, Award: func(contract.Ruling) int64 { return math.MaxInt64 }}}
+	}
 	if !p.due && template.parsed.Spans() {
-		b.lookBehind(c, asCase, answer, &p)
+		b.lookBehind(c, asCase, answer, passed, &p)
 	}
 	return p, true
 }
 
-// lookBehind adds to a prospect what its finding may hide.
-func (b *Books) lookBehind(c *Contract, asCase *contract.Case, answer contract.Answer, p *prospect) {
-	var had []contract.Awarded
+// lookBehind adds to a prospect what its finding may hide, beyond what the policy has had and what it is to be taken to have had.
+func (b *Books) lookBehind(c *Contract, asCase *contract.Case, answer contract.Answer, had []contract.Awarded, p *prospect) {
 	claim := &placement{asCase: asCase, answer: answer, incident: p.incident}
 	if p.incident.Began != 0 {
-		had, p.work = b.awardedAround(c, claim), p.work+2*shelfWork
+		had, p.work = append(had, b.awardedAround(c, claim)...), p.work+2*shelfWork
 	}
 	hidden := asCase.Behind(answer, had)
 	p.work += hidden.Work + claim.work

@@ -123,7 +123,8 @@ func (b *Books) heeds(carrier record.Validator, debts *waste, v *visit) bool {
 	v = new(*v)
 	v.probing, v.work = true, lookupWork
 	apply, _ := b.consider(v)
-	isNew := (apply != nil || v.deferred != nil) && b.refusedBefore(v) == nil
+	note := b.noteOn(v)
+	isNew := (apply != nil || v.deferred != nil) && note.covering(v) == nil && !note.hasOvertaken(v)
 	if !isNew {
 		b.probed[carrier] += v.work
 	}

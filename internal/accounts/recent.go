@@ -192,6 +192,7 @@ func (c *Contract) copy() Contract {
 	copied.History, copied.footing = slices.Clone(c.History), footing{}
 	if c.Watch != nil {
 		copied.Watch = new(*c.Watch)
+		copied.Watch.Older = slices.Clone(c.Watch.Older)
 	}
 	return copied
 }

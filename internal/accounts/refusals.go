@@ -1,6 +1,9 @@
 package accounts
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/shelving"
 )
@@ -10,11 +13,17 @@ import (
 //
 // So a signature expires, and until then the books remember that they refused it. A node
 // tells a refusal only once they do. Only a newer signature can have the request taken.
+//
+// A signature says only when it expires, and its signer's clock may have been ahead. So a copy
+// is also taken for an older one if its carrier says that it came before the latest refusal.
 
-// longestRemembered bounds a refusal's stay on the shelf. Whoever signs for longer risks only its own request.
+// longestRemembered is a refusal's stay on the shelf. Whoever signs for longer risks only its own request.
 const longestRemembered = 3 * record.SignatureLife
 
 const rememberWork = 3 * shelfWork
+
+// maxMet bounds how often a liar who holds old signatures can hold up a new one.
+const maxMet = 8
 
 // A refused is a row on the shelf, for one request and one of its application's keys. It lacks
 // the refusal's words, which may be as long as the request, or depend on how a node was compiled.
@@ -24,7 +33,21 @@ type refused struct {
 	Forget int64
 	Code   RefusalCode
 	Field  string
+	Height uint64  // of the latest refusal of a signature that was news
+	Met    []int64 // the expiries of the first of those
 }
+
+// isNews reports whether a signature that the note covers, and that came after it, may be its sender's latest, by a clock that is behind.
+// A node signs by the log's date, and has the note renewed in any case.
+func (n *refused) isNews(v *visit) bool {
+	return !v.ByNode && v.Came > n.Height && v.Until < n.Until && len(n.Met) < maxMet && !slices.Contains(n.Met, v.Until)
+}
+
+// hasOvertaken reports whether a copy was already at its carrier when another was refused.
+func (n *refused) hasOvertaken(v *visit) bool { return n != nil && v.Came != 0 && v.Came <= n.Height }
+
+// overtaken is not final, since the same signature may have been made after the refusal, and sent to a node that was behind.
+var overtaken = refusal(Full, "signature", "another copy has been refused since this one came; send it again")
 
 // signedName names a request together with the key that signed it.
 func signedName(app string, key record.Key, request record.Digest) string {
@@ -38,16 +61,21 @@ func (b *Books) Spent(app string, signer record.KeyID, request record.Digest, un
 	return live && row != nil && until <= row.Until
 }
 
-// refusedBefore returns the refusal that covers a request's signature, or nil.
-func (b *Books) refusedBefore(v *visit) *Refusal {
+// noteOn returns the note of a request's refusal, or nil.
+func (b *Books) noteOn(v *visit) *refused {
 	key := append(append(append(v.room[:0], 'a', byte(refusedSection)), v.App...), 0) // Every request needs it, so it takes no memory.
 	key = append(append(append(key, v.key.Public...), v.digest[:]...), 0)
-	if row := shelving.Decode[refused](b.host.Shelf.Get(key)); row != nil && v.Until <= row.Until {
-		r := refusal(row.Code, row.Field, "it was refused when it was first sent; sign it again, to have it heard afresh")
-		r.Covers = row.Until
-		return r
+	return shelving.Decode[refused](b.host.Shelf.Get(key))
+}
+
+// covering returns the refusal that a note holds for a request's signature, or nil.
+func (n *refused) covering(v *visit) *Refusal {
+	if n == nil || v.Until > n.Until {
+		return nil
 	}
-	return nil
+	r := refusal(n.Code, n.Field, "it was refused when it was first sent; sign it again, to have it heard afresh")
+	r.Covers = n.Until
+	return r
 }
 
 func (b *Books) refused(name string) *refused {
@@ -58,9 +86,9 @@ func (b *Books) refused(name string) *refused {
 }
 
 // mustRemember reports whether a refusal says "no" to something that a later block could take.
-// A contract's holder never changes, so any other can hope only for what does not exist yet.
+// A key with no account can hope only for what does not exist yet, or to become a policy's holder.
 func (v *visit) mustRemember(r *Refusal) bool {
-	if r == nil || r.lasting || v.Until == 0 || v.account == nil && !v.holds && r.Code != NotFound {
+	if r == nil || r.lasting || v.Until == 0 || v.account == nil && !v.mayHold && r.Code != NotFound {
 		return false
 	}
 	switch r.Code {
@@ -72,15 +100,29 @@ func (v *visit) mustRemember(r *Refusal) bool {
 	return false // The others say "not yet".
 }
 
-func (b *Books) remember(v *visit, r *Refusal) {
-	v.work += rememberWork
-	b.keepRefusal(signedName(v.App, v.key, v.digest), v.Until, r)
+// BearersExpiry is that of a signature which a node makes for a bearer, as of a date of the log. It outlasts a note that covers so much.
+func BearersExpiry(date, covered int64) int64 {
+	return max(date+record.SignatureLife.Milliseconds(), covered+1)
 }
 
-func (b *Books) keepRefusal(name string, until int64, r *Refusal) {
-	forget := min(until, b.Now.Unix+longestRemembered.Milliseconds())
-	b.put(refusedSection.key(name), refused{Until: until, Forget: forget, Code: r.Code, Field: r.Field})
-	b.schedule(forget, forgetChore, name)
+// remember notes a refusal. A bearer's covers what any node has signed for the same request as of an earlier block.
+func (b *Books) remember(v *visit, r *Refusal) {
+	v.work += rememberWork
+	name := signedName(v.App, v.key, v.digest)
+	note := cmp.Or(b.refused(name), &refused{})
+	if v.ByNode {
+		note.Until = BearersExpiry(b.Now.Unix-1, note.Until)
+	} else if len(note.Met) < maxMet {
+		note.Met = append(note.Met, v.Until)
+	}
+	note.Until, note.Height, note.Code, note.Field = max(note.Until, v.Until), b.Now.Height, r.Code, r.Field
+	b.keepRefusal(name, note)
+}
+
+func (b *Books) keepRefusal(name string, note *refused) {
+	note.Forget = b.Now.Unix + longestRemembered.Milliseconds()
+	b.put(refusedSection.key(name), note)
+	b.schedule(note.Forget, forgetChore, name)
 }
 
 func (b *Books) forgetRefusal(name string) {
@@ -108,7 +150,7 @@ func (b *Books) provable(v *visit, r *Refusal) bool {
 		return false
 	}
 	noted := *r
-	if before := b.refusedBefore(v); before != nil {
+	if before := b.noteOn(v).covering(v); before != nil {
 		noted.Covers = before.Covers
 	}
 	if !noted.Provable(v.Request) {

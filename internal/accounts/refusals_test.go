@@ -99,6 +99,39 @@ func TestAttackCarryingASpentSignatureForFree(t *testing.T) {
 	}
 }
 
+// The same, with a signature that could be taken if its carrier did not say that it came before the refusal.
+func TestAttackCarryingAnOvertakenCopyForFree(t *testing.T) {
+	s, checks := trusting(t)
+	ask := s.request("insurer", record.Ask, "later", "{}")
+	s.want(accounts.NotFound, s.briefly(ask))
+	s.create("later", "")
+	overtaken := s.briefly(ask)
+	overtaken.Came = 1
+	if codes := s.flood(50_000, func(int) record.Request { return overtaken }); codes[taken] > 0 || *checks > 25_000 {
+		t.Errorf("%d copies were checked and parsed in one block, and got %v", *checks, codes)
+	}
+}
+
+// A liar says of an old signature, in each block, that it has just come. A new one takes two blocks to arrive.
+func TestAttackRenewingARefusalSoThatNoNewSignatureIsTaken(t *testing.T) {
+	s := newStage(t)
+	ask := s.request("insurer", record.Ask, "later", "{}")
+	old := s.briefly(ask)
+	s.pass(time.Second)
+	s.want(accounts.NotFound, s.briefly(ask))
+	s.create("later", "")
+	for try, want := range []accounts.RefusalCode{accounts.Full, taken} {
+		fresh := s.briefly(ask)
+		fresh.Came, old.Came = s.now.Height+1, s.now.Height+1
+		s.pass(time.Second)
+		s.carry(6, old)
+		s.pass(time.Second)
+		if got := s.carry(0, fresh)[0].Refusal; codeOf(got) != want {
+			t.Fatalf("try %d got %v", try+1, got)
+		}
+	}
+}
+
 // A thief runs up an honest validator's debt in the application's name.
 func TestAttackWastingSoThatAKeyCannotBeRevoked(t *testing.T) {
 	s, _ := trusting(t)

@@ -19,7 +19,7 @@ type visit struct {
 
 	account *account // nil for a holder
 	key     record.Key
-	holds   bool // the contract that it names
+	mayHold bool // the contract that it names has a holder, whom a move can give any key
 
 	payer *account      // who pays for the work: the signer, or for a holder the contract's owner
 	work  time.Duration // the price of what considering it does, and of what its action would do
@@ -145,10 +145,19 @@ func (b *Books) hear(carrier record.Validator, v *visit) (Action, *Refusal) {
 		return nil, forged
 	}
 	apply, refusal := b.consider(v)
-	switch {
+	note := b.noteOn(v)
+	switch before := note.covering(v); {
 	case apply == nil && refusal == nil: // a repeat, which anyone could have sent
-	case b.refusedBefore(v) != nil: // likewise
+	case before != nil && note.isNews(v):
+		b.remember(v, before)
+		apply, refusal = nil, cmp.Or(refusal, before)
+	case before != nil: // a repeat too
+		if v.ByNode && v.mustRemember(refusal) { // So a node can have the note renewed by a copy that could not be taken.
+			b.remember(v, refusal)
+		}
 		apply, refusal = nil, cmp.Or(refusal, spent)
+	case apply != nil && note.hasOvertaken(v):
+		apply, refusal = nil, overtaken
 	case v.mustRemember(refusal):
 		b.remember(v, refusal)
 		fallthrough
@@ -184,7 +193,12 @@ func (b *Books) VetApart(r *record.Request, questions Questions) (finish func(lo
 	v := b.newProbe(r, questions)
 	apply, refusal := b.probe(v)
 	repeats := apply == nil && refusal == nil && v.deferred == nil
-	before, wasting := b.refusedBefore(v), b.wasting()
+	note, wasting := b.noteOn(v), b.wasting()
+	before := note.covering(v)
+	unsettled := func(r Refusal) *Refusal {
+		r.Covers, r.Unsettled, r.Debt = 0, true, wasting.charge(0, 0, signatureWork+v.work+rememberWork)
+		return &r
+	}
 	return func(locked func(look func())) *Refusal {
 		if v.deferred != nil {
 			_, refusal = v.deferred()
@@ -194,6 +208,8 @@ func (b *Books) VetApart(r *record.Request, questions Questions) (finish func(lo
 		}
 		switch {
 		case repeats: // It has been taken, if only under a newer signature.
+		case before != nil && note.isNews(v):
+			return unsettled(*before)
 		case before != nil:
 			if refusal == nil || refusal.Code != before.Code || refusal.Field != before.Field {
 				return before
@@ -201,8 +217,7 @@ func (b *Books) VetApart(r *record.Request, questions Questions) (finish func(lo
 			refusal = new(*refusal)
 			refusal.Covers = before.Covers
 		case v.mustRemember(refusal):
-			refusal = new(*refusal)
-			refusal.Unsettled, refusal.Debt = true, wasting.charge(0, 0, signatureWork+v.work+rememberWork)
+			return unsettled(*refusal)
 		}
 		return refusal
 	}

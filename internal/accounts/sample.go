@@ -40,6 +40,28 @@ func sampleOf(votes []record.Vote) (s sample) {
 	return s
 }
 
+// essence returns a sample that is only for comparing, in which votes that differ by chance are one. See [contract.Case.Essence].
+func (s sample) essence(c *contract.Case) sample {
+	var votes []record.Vote
+	for _, v := range s {
+		votes = append(votes, slices.Repeat([]record.Vote{c.Essence(v.unpack(c.Template()))}, v.Seats)...)
+	}
+	return sampleOf(votes)
+}
+
+// leaves reports whether most of its seats gave votes that none of another sample's did.
+func (s sample) leaves(old sample) bool {
+	lead := 0
+	for _, v := range s {
+		if slices.ContainsFunc(old, func(was *sampledVote) bool { return bytes.Equal(was.Vote, v.Vote) }) {
+			lead -= v.Seats
+		} else {
+			lead += v.Seats
+		}
+	}
+	return lead > 0
+}
+
 // gist is a digest of the vote that most seats gave, or of all their votes if there is none such.
 func (s sample) gist() []byte {
 	var votes [][]byte

@@ -73,6 +73,9 @@ func (b *Books) place(ask *Ask, present *contract.Case, found contract.Ruled) pl
 	var events []event
 	if template.PaysOnce() {
 		events = b.eventsFor(ask.Contract, p.incident, p.ruling.Terms, ask)
+		for i, e := range events {
+			events[i] = e.facing(p.span).under(c, p.ruling.Terms)
+		}
 		c.join(&p, events)
 	}
 	var beside []contract.Ruling

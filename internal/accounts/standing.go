@@ -72,13 +72,33 @@ func (b *Books) awardedAround(c *Contract, p *placement) (had []contract.Awarded
 		if e.includes(in) {
 			hours = contract.Span{First: min(hours.First, in.Began), Last: max(hours.Last, in.Began)}
 		}
-		had = append(had, contract.Awarded{
-			Span: hours, Began: e.First, Lends: !e.Offered && !e.Doubted,
-			Kept:  c.edition.From != 0 && p.asCase.BeganBefore(e.First, time.UnixMilli(c.edition.From)),
-			Award: func(r contract.Ruling) int64 { return b.Peek(c.ID).toBeat(p, e, r) },
-		})
+		award := func(r contract.Ruling) int64 {
+			policy := b.Peek(c.ID)
+			award := policy.toBeat(p, e, r)
+			if policy.wouldFreeALimit(p) || policy.wouldShedADeductible(p) {
+				return 0
+			}
+			return award
+		}
+		for _, began := range slices.Compact([]int64{e.First, e.Anchor}) { // Beyond the reach of the first, the anchor lends its terms: see [Books.beginningsOf].
+			had = append(had, contract.Awarded{
+				Span: hours, Began: began, Lends: !e.Offered && !e.Doubted, Award: award, Cuts: e.fringes(in),
+				Kept: c.edition.From != 0 && p.asCase.BeganBefore(began, time.UnixMilli(c.edition.From)),
+			})
+		}
 	}
 	return had
+}
+
+// fringes returns where the beginnings end that may or may not be part of the event, as exact and as vague as its own.
+// A claim on one of those is left open, and would hide every lesser loss of its stretch for good.
+func (e *event) fringes(in contract.Incident) []int64 {
+	if !e.Doubted {
+		return nil
+	}
+	first, last := min(e.Early.Anchor-in.Within, e.Early.First-in.Tolerance), max(e.Late.Anchor+in.Within, e.Late.Last+in.Tolerance)
+	width := max(e.Late.Anchor-e.Early.Anchor, e.Late.Last-e.Early.Last)
+	return []int64{first - width, last + 1, last + 1 + width}
 }
 
 // toBeat returns the award that a ruling must pass to add to an event. If a claim would be paid, that is only the money which it has had.
@@ -90,6 +110,40 @@ func (c *Contract) toBeat(p *placement, e event, r contract.Ruling) int64 {
 		}
 	}
 	return p.event.Award
+}
+
+// wouldFreeALimit reports whether a claim would move its incident's charge off a spent limit, its own or its period's newest, so that other incidents could be paid.
+func (c *Contract) wouldFreeALimit(p *placement) bool {
+	return slices.ContainsFunc(p.event.Portions, func(s portion) bool {
+		if s.Revision <= p.ruling.Terms || s.Charged == 0 {
+			return false
+		}
+		return slices.ContainsFunc([]int{s.Revision, slices.Max(c.versionsWith(s.Revision))}, func(revision int) bool {
+			if c.basisOf(revision).Room() > 0 {
+				return false
+			}
+			supposed, _ := c.supposing(p, p.ruling.Terms)
+			return supposed.basisOf(revision).Room() > 0
+		})
+	})
+}
+
+// wouldShedADeductible reports whether a claim would take its incident out of a renewal's state, in which others have since
+// borne enough of the deductible that its part under that renewal could then be paid more. See [Contract.release].
+func (c *Contract) wouldShedADeductible(p *placement) bool {
+	return slices.ContainsFunc(p.event.Portions, func(s portion) bool {
+		if s.Revision == anyRevision || s.Charged > 0 || c.periodOf(s.Revision) <= p.ruling.Terms {
+			return false
+		}
+		without := c.History[c.periodOf(s.Revision)].Standby
+		if without == nil || without.Anchor != p.event.Anchor || c.basisOf(s.Revision).Room() == 0 {
+			return false
+		}
+		had := p.event.under(c, s.Revision).had
+		p.work += p.asCase.Template().Work.Settle
+		owed, _ := p.owedOn(without.State, contract.Ruling{Terms: s.Revision}, had.Awarded) // Terms that fail owe nothing.
+		return owed > max(had.Owed, had.Paid)
+	})
 }
 
 // event returns the one that it would begin. Like an offered one, that is not sure to lend its terms.
@@ -112,8 +166,7 @@ func (b *Books) IsWatched(policy string) bool { return b.Peek(policy).Watch != n
 // Stands takes an answer on a watched policy that has been accepted, or has overturned another. The ask must have its case.
 func (b *Books) Stands(ask *Ask, found contract.Ruled) {
 	c, template := b.Peek(ask.Contract), ask.Case.Template()
-	m := b.member(c)
-	if m == nil {
+	if b.member(c.asNewest()) == nil {
 		return
 	}
 	award := b.expected(c.ID, ask.Case, found).Award
@@ -125,11 +178,11 @@ func (b *Books) Stands(ask *Ask, found contract.Ruled) {
 		}
 		b.put(standingKey(ask, s.Began), s)
 	}
-	switch {
-	case m.Question == ask.ID && !m.isContent(ask.Case, found, award):
+	if _, m := b.claimant(ask); m != nil && !m.isContent(ask.Case, found, award) {
 		b.claimEnded(ask, answered)
-	case isKept && !m.Plain:
-		b.reconsider(c)
+	}
+	if isKept {
+		b.reconsiderWhere(c, (*member).mayBeDueMore)
 	}
 }
 
@@ -150,8 +203,5 @@ func (b *Books) Fell(ask *Ask, began int64) {
 		return
 	}
 	b.host.Shelf.Delete(key)
-	c := b.Peek(ask.Contract)
-	if m := b.member(c); m != nil && !m.Plain {
-		b.reconsider(c)
-	}
+	b.reconsiderWhere(b.Peek(ask.Contract), (*member).mayBeDueMore)
 }

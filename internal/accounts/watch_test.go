@@ -1,6 +1,7 @@
 package accounts_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -418,5 +419,30 @@ func TestLooksBehindDoNotRenewACloseCallsLuck(t *testing.T) {
 	}
 	if calls < 2 || calls > 7 {
 		t.Errorf("the close call was claimed %d times in a day", calls)
+	}
+}
+
+// Every check finds just over the threshold, and every claim just under it.
+func TestAWatchLooksPastACloseCallAndStillRests(t *testing.T) {
+	s := bareStage(t)
+	s.want(taken, s.request("insurer", record.Publish, "", spannedClosure))
+	s.create("p", everyMinute)
+	s.pass(4 * day)
+	calls, others := 0, 0
+	for range 24 * 60 {
+		_, claims := s.watchFor(1, steady(48.1))
+		for _, claim := range claims {
+			var span struct{ From, Before time.Time }
+			_ = json.Unmarshal(claim.Args, &span)
+			if began := dawn.Add(day); span.Before.IsZero() || !began.Before(span.From) && began.Before(span.Before) {
+				calls++
+			} else {
+				others++
+			}
+			s.settle(claim, day, 47.9)
+		}
+	}
+	if calls > 7 || others == 0 || others > 4*calls {
+		t.Errorf("in a day the close call was claimed %d times, and the rest of the cover %d", calls, others)
 	}
 }

@@ -248,7 +248,6 @@ func TestBadInputNamesItsFieldAndChangesNothing(t *testing.T) {
 		{ask, `{"args":{}}`, "Authorization: ", 401, "header.Authorization"},
 		{ask, `{"args":{}}`, "Authorization: Bearer guess", 401, "not a token"},
 		{ask, `{"args":{}}`, "Tallyhall-Signature: 00", 401, "is no application"},
-		{"POST /v1/contracts/nowhere/questions", `{"args":{}}`, "", 404, "create it first"},
 		{"GET /v1/questions/" + never, "", "", 404, "path.id"},
 		{"GET /v1/questions/nonsense", "", "", 404, "hexadecimal"},
 		{"GET /v1/questions/" + never + "?wait=ever", "", "", 422, "query.wait"},
@@ -280,6 +279,13 @@ func TestBadInputNamesItsFieldAndChangesNothing(t *testing.T) {
 	if len(n.log) != blocks {
 		t.Errorf("%d bad requests reached the log", len(n.log)-blocks)
 	}
+	// The policy may yet be made, so the log notes its refusal.
+	missing := n.expect(0, "POST /v1/contracts/nowhere/questions", `{"args":{}}`, 404, "create it first")
+	if kind := missing.Header.Get("Content-Type"); kind != "application/problem+json" {
+		t.Errorf("no policy: a refusal of type %q", kind)
+	}
+	n.expect(0, "POST /v1/contracts/nowhere/questions", `{"args":{}}`, 404, `"code":"not_found"`)
+	n.expect(0, "GET /v1/questions/"+client.QuestionID("acme", "k"), "", 404, "path.id")
 	// A move could make these args good, so the log notes their refusal.
 	for want, body := range map[string]string{"colour": `{"args":{"colour":"red"}}`, "incident": `{"args":{"incident":7}}`} {
 		if kind := n.expect(0, ask, body, 422, want).Header.Get("Content-Type"); kind != "application/problem+json" {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -61,7 +60,7 @@ func (s *server) checkPolicies(ctx context.Context, in *checkInput) (*client.Pol
 		defer done()
 		return s.foretell(&record.Request{
 			Kind: record.Create, App: who.app, Subject: in.Template, Body: arrayOf(policies),
-			Signer: record.KeyIDOf(who.key.Public), Until: time.Now().Add(2 * record.SignatureLife).UnixMilli(), // past any that was refused
+			Signer: record.KeyIDOf(who.key.Public), Until: s.latestExpiry(), // past any that was refused
 		}), nil
 	}
 

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -55,6 +57,18 @@ func (c Credentials) keyOr(sent string) string {
 	return sent
 }
 
+func cutBearer(authorization string) (token string, isBearer bool) {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	return strings.TrimSpace(token), strings.EqualFold(scheme, "Bearer")
+}
+
+// bearsToken reports whether this node could sign for a request, if its key is live.
+func bearsToken(r *http.Request) bool {
+	token, isBearer := cutBearer(r.Header.Get("Authorization"))
+	_, _, err := record.ParseToken(token)
+	return isBearer && err == nil
+}
+
 // An identity is an application, and the one of its keys that it is using.
 type identity struct {
 	app    string
@@ -73,12 +87,12 @@ func (s *server) identify(ctx context.Context, from Credentials, signed bool, ne
 			return who, unauthorised(field, "send the public key that signed, in hexadecimal")
 		}
 	} else {
-		scheme, token, _ := strings.Cut(from.Authorization, " ")
-		if !strings.EqualFold(scheme, "Bearer") {
+		token, isBearer := cutBearer(from.Authorization)
+		if !isBearer {
 			return who, anonymous()
 		}
 		field = "header.Authorization"
-		if who.app, who.secret, err = record.ParseToken(strings.TrimSpace(token)); err != nil {
+		if who.app, who.secret, err = record.ParseToken(token); err != nil {
 			return who, unauthorised(field, "%v", err)
 		}
 		public = who.secret.Public().(ed25519.PublicKey)
@@ -142,8 +156,9 @@ func (s *server) authenticateLetter(ctx context.Context, from Credentials, l *le
 		// They are signed as one line, so the signature would hold for other links too.
 		return refuse(http.StatusUnprocessableEntity, "body.links", "a link is not empty, and has no spaces")
 	}
+	l.Came = visitOf(ctx).reached.Height + 1
 	if who.secret != nil {
-		s.signFor(who.secret, l.Request, 0)
+		s.signFor(who.secret, l.Request, visitOf(ctx).reached, 0)
 	} else {
 		l.Until, _ = strconv.ParseInt(from.Until, 10, 64)
 		l.Signer = record.KeyIDOf(who.key.Public)
@@ -152,7 +167,7 @@ func (s *server) authenticateLetter(ctx context.Context, from Credentials, l *le
 			const mistake = "it is not %s's signature of request %s on network %s; docs/API.md says what to sign"
 			return unauthorised("header."+client.HeaderSignature, mistake, l.App, l.Digest(), s.cfg.Network)
 		}
-		if left := time.Until(time.UnixMilli(l.Until)); left <= 0 || left > 2*record.SignatureLife {
+		if left := time.Until(time.UnixMilli(l.Until)); left <= 0 || left > 2*record.SignatureLife && l.Until > s.latestExpiry() {
 			return unauthorised("header."+client.HeaderUntil, "it must be within the next %s by this node's time; check your clock, and sign again", 2*record.SignatureLife)
 		}
 	}
@@ -164,10 +179,17 @@ func (s *server) authenticateLetter(ctx context.Context, from Credentials, l *le
 	return nil
 }
 
+// latestExpiry is as late as a signature may expire. The log's date is later than this node's if the validators' clocks were once ahead.
+func (s *server) latestExpiry() int64 {
+	return max(time.Now().UnixMilli(), s.logDate()) + 2*record.SignatureLife.Milliseconds()
+}
+
+func (s *server) logDate() (unixMilli int64) { return s.now().Unix }
+
 // signFor signs a bearer's request, to outlast any note that covers the signatures up to an expiry. It goes by the log's time and
-// not by this node's. So a node that has caught up signs for no shorter than another did before, and its note covers that try too.
-func (s *server) signFor(secret ed25519.PrivateKey, r *record.Request, covered int64) {
-	s.backend.Read(func(h *hall.Hall) { r.Until = max(h.Now().Unix+record.SignatureLife.Milliseconds(), covered+1) })
+// not by this node's, so the books know how late the signatures of other copies may expire.
+func (s *server) signFor(secret ed25519.PrivateKey, r *record.Request, asOf certificate.Moment, covered int64) {
+	r.Until, r.ByNode = accounts.BearersExpiry(asOf.Unix, covered), true
 	r.Sign(s.cfg.Network, secret)
 }
 

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -16,6 +18,9 @@ type Filter struct {
 	Key      string `query:"key" maxLength:"300" doc:"Only those asked under this idempotency key, by anyone."`
 	Status   string `query:"status" enum:"open,pending,accepted,ended,final,undetermined" doc:"open is pending or accepted; ended is final or undetermined."`
 	Outcome  string `query:"outcome" enum:"awarded,denied,inconclusive" doc:"Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict."`
+
+	ExceptOwners string `query:"except_owners" maxLength:"2048" doc:"None on these applications' contracts. Part the names with commas."`
+	ExceptApp    string `query:"except_app" maxLength:"128" doc:"None that this application or holder asked."`
 
 	Named    bool `query:"named" doc:"Without an owner or a contract: also those on any contract that names you, as its holder, an asker or an appellant. Anyone can make one that does."`
 	Disputed bool `query:"disputed" doc:"Only those in dispute now."`
@@ -44,7 +49,11 @@ func (f *Filter) passes(q *client.Question) bool {
 	flags := (!f.Disputed || q.Disputed) && (!f.Parked || q.Parked != nil) && (!f.Paid || q.Paid > 0)
 	times := within(q.AskedAt, f.AskedAfter, f.AskedBefore) && within(q.EndedAt, f.EndedAfter, f.EndedBefore) &&
 		within(q.AppealableUntil, time.Time{}, f.AppealableBefore) && f.windowEnds(q.Windows)
-	return status && names && flags && times
+	return status && names && flags && times && !f.leavesOut(q.Owner, q.App)
+}
+
+func (f *Filter) leavesOut(owner, asker string) bool {
+	return f.ExceptOwners != "" && slices.Contains(strings.Split(f.ExceptOwners, ","), owner) || f.ExceptApp != "" && f.ExceptApp == asker
 }
 
 func (f *Filter) windowEnds(both *client.Windows) bool {
@@ -55,7 +64,7 @@ func (f *Filter) windowEnds(both *client.Windows) bool {
 // mayPass rules out most open questions that do not pass, before the work of showing them.
 func (f *Filter) mayPass(q *certificate.Question) bool {
 	status := f.Status == "open" || matches(f.Status, q.Status.String())
-	return status && matches(f.Owner, q.Owner) && (!f.Disputed || q.Disputed())
+	return status && matches(f.Owner, q.Owner) && (!f.Disputed || q.Disputed()) && !f.leavesOut(q.Owner, q.Submission.App)
 }
 
 // tooOld reports whether a question that ended at this time cannot pass, nor any that ended before it.

@@ -3,6 +3,7 @@ package api_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -138,4 +139,59 @@ func TestAKeyCanBeProposedAgainAfterAMove(t *testing.T) {
 	check(t, n.client().Move(t.Context(), "held", "second", propose))
 	check(t, n.clientWith(n.holder).Move(t.Context(), "held", "consent", client.Move{Holder: next}))
 	n.expect(0, "GET /v1/contracts/held", "", 200, next, bearer(token))
+}
+
+// passOn gives the holder yet another key.
+func (n replacement) passOn(key string) {
+	check(n.t, n.client().Move(n.t.Context(), "held", "again", client.Move{Holder: key, Propose: true}))
+	check(n.t, n.clientWith(n.holder).Move(n.t.Context(), "held", "again", client.Move{Holder: key}))
+}
+
+func TestWhatAKeyWasRefusedStaysRefusedOnceItIsTheHolders(t *testing.T) {
+	last, _ := client.NewHolder()
+	for name, send := range map[string]func(replacement, *client.Client) error{
+		"a claim": func(_ replacement, c *client.Client) error {
+			_, err := c.Ask(t.Context(), "held", "early", nil)
+			return err
+		},
+		"an appeal": func(n replacement, c *client.Client) error {
+			_, err := c.AppealAnswer(t.Context(), &client.Question{ID: n.open}, "early", "")
+			return err
+		},
+		"an erasure": func(n replacement, c *client.Client) error { return c.Erase(t.Context(), "held", n.open) },
+		"a consent": func(_ replacement, c *client.Client) error {
+			return c.Move(t.Context(), "held", "early", client.Move{Holder: last})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := replaceHolderKey(t)
+			next, token := client.NewHolder()
+			liar, sendAgain := n.eavesdropper()
+			if err := send(n, n.clientWith(token).From(liar)); client.StatusCode(err) != 403 {
+				t.Fatalf("control: %v", err)
+			}
+			n.passOn(next)
+			check(t, n.client().Move(t.Context(), "held", "last", client.Move{Holder: last, Propose: true}))
+			if status := sendAgain(); status != 403 {
+				t.Errorf("a late copy gets %d", status)
+			}
+			time.Sleep(time.Millisecond) // A new signature must expire later.
+			check(t, send(n, n.clientWith(token)))
+		})
+	}
+}
+
+func TestANodeThatIsBehindDoesNotRefuseAnOldKeysAppealThatWasTaken(t *testing.T) {
+	n := replaceHolderKey(t)
+	next, _ := client.NewHolder()
+	appeal := "POST /v1/questions/" + n.open + "/appeals"
+	n.expect(1, appeal, "{}", 202, "", bearer(n.holder), "Idempotency-Key: appeal")
+	n.passOn(next)
+	n.expect(1, appeal, "{}", 409, "was taken", bearer(n.holder), "Idempotency-Key: appeal")
+}
+
+func TestAStrangersAppealDoesNotShowWhetherItsQuestionHasEnded(t *testing.T) {
+	n := replaceHolderKey(t)
+	_, open := n.curl(0, "POST /v1/questions/"+n.open+"/appeals", "{}", bearer(n.old))
+	n.expect(0, "POST /v1/questions/"+n.ended+"/appeals", "{}", 403, open, bearer(n.old))
 }

@@ -24,15 +24,20 @@ import (
 func withCarelessCarrier(t *testing.T) (n *network, liar int) {
 	n = newNetwork(t)
 	check(t, n.client().SetKeepers(t.Context(), 0, 1, 2))
-	config := n.nodes[0].config
-	config.Self = 6
+	return n, n.serveAlone(6, api.Rules(n.config.Network, n.nodes[0]))
+}
+
+// serveAlone serves node 0 as a validator whose own keeper answers for every other.
+func (n *network) serveAlone(self record.Validator, rules keeper.Rules) (at int) {
+	config, t := n.nodes[0].config, n.t
+	config.Self = self
 	alone := func(ctx context.Context, _ record.Validator) (keeper.Link, error) {
 		there, back := make(chan []byte), make(chan []byte)
 		go config.Keeper.Serve(ctx, pipe{t.Context(), there, back})
 		return pipe{t.Context(), back, there}, nil
 	}
-	config.Keeper = keeper.New(6, t.TempDir(), api.Rules(n.config.Network, n.nodes[0]), alone, slog.New(slog.DiscardHandler))
-	return n, n.serve(api.New(config, n.nodes[0]))
+	config.Keeper = keeper.New(self, t.TempDir(), rules, alone, slog.New(slog.DiscardHandler))
+	return n.serve(api.New(config, n.nodes[0]))
 }
 
 func TestAnAcknowledgedStatementIsKept(t *testing.T) {

@@ -67,13 +67,13 @@ func (s *server) caller(ctx context.Context, needs record.Scopes) (*reader, erro
 	return who, nil
 }
 
-func timely(call *record.Call) bool {
-	return time.Since(time.Unix(int64(call.Unix), 0)).Abs() <= maxSkew
+func timely(call *record.Call, now time.Time) bool {
+	return now.Sub(time.Unix(int64(call.Unix), 0)).Abs() <= maxSkew
 }
 
 func (s *server) checkCall(call *record.Call) error {
 	switch {
-	case !timely(call):
+	case !timely(call, time.Now()):
 		return unauthorised("header."+client.HeaderTime, "it is over %s from this node's time; check your clock, and sign again", maxSkew)
 	case !call.Genuine(s.cfg.Network):
 		return unauthorised("header."+client.HeaderSignature, "it is not %s's signature of this call; docs/API.md says what to sign", call.App)

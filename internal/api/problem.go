@@ -29,7 +29,6 @@ type problem struct {
 	header http.Header
 	cause  *accounts.Refusal // if it is the hall's
 	final  bool              // nobody holds a signature that could undo it: see [unverified]
-	dated  bool              // the log has refused one signature, and not the request: see [twiceForBearers]
 }
 
 // huma makes its own refusals through this hook. Ours never echo the input.

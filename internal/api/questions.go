@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -99,19 +101,17 @@ func (s *server) appeal(ctx context.Context, in *appealInput) (*client.Question,
 		return nil, err
 	}
 	l.contract, err = s.contractOf(ctx, id)
-	if err != nil && asProblem(err).Status == http.StatusNotFound && l.from.secret == nil {
+	if err != nil && asProblem(err).Status == http.StatusNotFound {
 		_, err = s.submit(ctx, l.Request) // The question may yet be asked, so the log must note the refusal.
 		return nil, cmp.Or[error](err, unsure(errors.New("the question was asked meanwhile")))
 	} else if err != nil {
 		return nil, err
-	} else if err := s.requireParty(ctx, l.App, l.contract); err != nil {
-		if s.takingOf(l.Request) != nil { // The holder has had a new key since.
-			err = takenBut(err)
-		}
-		return nil, err
 	}
 	for {
-		q, err := s.submitOn(ctx, *l)
+		q, err := s.submitAppeal(ctx, *l)
+		if err != nil && s.takingOf(l.Request) != nil { // The holder may have had a new key since.
+			err = takenBut(err)
+		}
 		p, refused := errors.AsType[*problem](err)
 		if !refused || p.Code != client.CodeAnswerChanged || in.Body.Overturns != nil || l.from.secret == nil {
 			return q, err
@@ -120,6 +120,46 @@ func (s *server) appeal(ctx context.Context, in *appealInput) (*client.Question,
 		l.Overturns++
 		l.Sign(s.cfg.Network, l.from.secret)
 	}
+}
+
+// submitAppeal tells a stranger nothing of how the question stands. A key may yet become the holder's, so the log must note its refusal.
+func (s *server) submitAppeal(ctx context.Context, l letter) (*client.Question, error) {
+	stranger := s.requireParty(ctx, l.App, l.contract)
+	if stranger == nil {
+		return s.submitOn(ctx, l)
+	} else if asProblem(stranger).Status != http.StatusForbidden || record.HolderKey(l.App) == nil || s.takingOf(l.Request) != nil {
+		return nil, stranger
+	}
+	_, err := s.carryForStranger(ctx, l, stranger)
+	switch {
+	case err == nil: // The key has become the holder's meanwhile, and its reason is still to be kept.
+		return s.submitOn(ctx, l)
+	case asProblem(err).Status > http.StatusUnprocessableEntity:
+		return nil, err
+	}
+	return nil, stranger
+}
+
+// carryForStranger is [server.carry] for the appeal of a key that is no party. It takes as long, and costs as much, whether or
+// not the question has ended. So it goes by what the books would say to that key's erasure, which is the same either way.
+func (s *server) carryForStranger(ctx context.Context, l letter, stranger error) (*client.Receipt, error) {
+	like := s.foretell(&record.Request{
+		Kind: record.Erase, App: l.App, Key: rand.Text(), Subject: l.contract, Body: []byte(l.Subject), Signer: l.Signer, Until: l.Until,
+	})
+	switch {
+	case like == nil || like.Code != accounts.Forbidden:
+		return nil, unsure(errors.New("the key may have become the holder's, or its signature has expired"))
+	case !like.Unsettled: // The policy has no holder.
+		return nil, stranger
+	case !s.affords(l.Request, like):
+		return nil, unsure(errRepeats)
+	}
+	receipt, err := s.carryOnce(ctx, l.Request)
+	if first, refused := errors.AsType[*problem](err); refused && first.cause != nil && l.ByNode {
+		like.Covers = first.cause.Covers
+		return s.renew(ctx, l.Request, like)
+	}
+	return receipt, err
 }
 
 // submitOn gets a letter taken, as it was first sent if that was under another of the application's keys.
@@ -136,10 +176,8 @@ func (s *server) submitOn(ctx context.Context, l letter) (*client.Question, erro
 // deliver gets a letter's request on the log and its text on the keepers'
 // disks, side by side, and shows the question after that.
 func (s *server) deliver(ctx context.Context, l letter) (*client.Question, error) {
-	return twiceForBearers(ctx, l.Request, func(r *record.Request) (*client.Question, error) {
-		l.Request = r
-		return s.deliverOnce(ctx, l)
-	})
+	q, err := s.deliverOnce(ctx, l)
+	return q, s.withRefusalProof(ctx, l.Request, err)
 }
 
 func (s *server) deliverOnce(ctx context.Context, l letter) (*client.Question, error) {

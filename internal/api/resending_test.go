@@ -600,11 +600,13 @@ func TestAnOldNoteDoesNotSpeakForABearersLaterTry(t *testing.T) {
 	}
 }
 
-// What it signs by the last block that it has seen has expired, as after a long halt.
+// What it signs by the last block that it has seen has expired, as after a long halt. It cannot tell
+// that from a pause in which another copy was refused, so only the sender can have it signed again.
 func TestANodeThatIsFarBehindTakesABearersWrite(t *testing.T) {
 	n := newNetwork(t)
 	n.set(1, func(node *node) { node.lags = true })
 	n.idle(record.SignatureLife + time.Second)
+	n.expect(1, ask, `{"args":{},"statement":"The cranes stood idle."}`, http.StatusServiceUnavailable, "it was behind")
 	n.expect(1, ask, `{"args":{},"statement":"The cranes stood idle."}`, http.StatusAccepted, "receipt")
 }
 
@@ -935,4 +937,26 @@ func TestABundleSignsOnlyForTheRowsThatItLists(t *testing.T) {
 	ask(client.Bundle{Requests: []string{"b"}, Until: sent.Until, Signature: sent.Signature}, "b", 503, "64 hexadecimal digits")
 	ask(client.Bundle{Until: sent.Until, Signature: sent.Signature}, "b", 503, "list from 1 to 500")
 	n.expect(0, "POST /v1/questions", `{"bundle":{"requests":[""],"signature":"","until":0},"questions":[{"contract":"c","key":"k"}]}`, 401, "", "Authorization: ")
+}
+
+// The validators' clocks were an hour ahead for a moment, and the log's date cannot go back.
+func TestASignedAppealIsTakenWhileTheLogsDateIsAhead(t *testing.T) {
+	n := newNetwork(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	q, err := n.client().Ask(ctx, "kessa", "k", nil)
+	check(t, err)
+	n.runUntil(q.ID, certificate.Accepted)
+	n.mu.Lock()
+	n.leapt = time.Since(time.Unix(1e9, 0)) + time.Hour
+	n.append()
+	n.mu.Unlock()
+	_, err = n.client().Appeal(ctx, q.ID, "a", "It was corrected.")
+	check(t, err)
+	check(t, n.client().SetCap(ctx, client.Cap{}))
+
+	public, holder := client.NewHolder()
+	check(t, n.client().Create(ctx, "port_closure", client.Policy{ID: "held", Params: []byte(kessa), Cover: always, Holder: public}))
+	_, err = n.clientWith(holder).Ask(ctx, "held", "k", nil)
+	check(t, err)
 }

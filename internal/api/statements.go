@@ -68,11 +68,17 @@ func (s *server) Keepers(owner string) (named []record.Validator) {
 
 // contractOf returns the contract of a question, open or ended.
 func (s *server) contractOf(ctx context.Context, id record.QuestionID) (string, error) {
+	q, err := s.glance(ctx, id)
+	return q.Contract, err
+}
+
+// glance returns a question, of which only what never changes is sure.
+func (s *server) glance(ctx context.Context, id record.QuestionID) (client.Question, error) {
 	seen, err := s.look(id, false)
 	if err == nil && seen.question.ID == "" {
 		seen, err = s.find(ctx, wish{id: id})
 	}
-	return seen.question.Contract, err
+	return seen.question, err
 }
 
 func (s *server) statements(ctx context.Context, in *QuestionPath) (*client.StatementList, error) {
@@ -111,8 +117,8 @@ func (s *server) texts(ctx context.Context, who *reader, id record.QuestionID) (
 			wanted = append(wanted, hash)
 		}
 	}
-	if who.secret != nil { // The keepers take no node's word for who is reading.
-		who.call = record.Call{App: who.app, Method: http.MethodGet, Target: statementsPath(id), Unix: uint64(time.Now().Unix())}
+	if who.secret != nil { // The keepers take no node's word for who is reading. They share the log's date, whatever their clocks say.
+		who.call = record.Call{App: who.app, Method: http.MethodGet, Target: statementsPath(id), Unix: uint64(time.UnixMilli(s.logDate()).Unix())}
 		who.call.Sign(s.cfg.Network, who.secret)
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchLimit)
@@ -215,13 +221,16 @@ func (s *server) erase(ctx context.Context, in *eraseInput) (*client.Acknowledge
 	if err != nil {
 		return nil, err
 	}
-	contract, err := s.contractOf(ctx, id)
-	if err != nil && asProblem(err).Status == http.StatusNotFound && in.Signature != "" {
-		contract = in.Contract // The question may yet be asked, so the log must note the refusal.
-	} else if err != nil {
+	q, err := s.glance(ctx, id)
+	switch reached := visitOf(ctx).reached; {
+	case err != nil && asProblem(err).Status == http.StatusNotFound && in.Signature != "":
+		q.Contract = in.Contract // The question may yet be asked, so the log must note the refusal.
+	case err != nil:
 		return nil, err
+	case bearsToken(visitOf(ctx).request) && q.AskedAt.UnixMilli() > reached.Unix: // A bearer's 404 names no contract, and so leaves no note.
+		return nil, unsure(errHeldUp)
 	}
-	return s.acknowledgeOnce(ctx, in.Keyed, &record.Request{Kind: record.Erase, Subject: contract, Body: []byte(id.String())})
+	return s.acknowledgeOnce(ctx, in.Keyed, &record.Request{Kind: record.Erase, Subject: q.Contract, Body: []byte(id.String())})
 }
 
 // Rules returns what a node's keeper must learn from the log.
@@ -257,7 +266,7 @@ func (r rules) MayKeep(ctx context.Context, request *record.Request) (id record.
 
 func (r rules) MayShow(ctx context.Context, id record.QuestionID, pass *record.Pass, keeper record.Validator) error {
 	call := &pass.Call
-	if call.Method != http.MethodGet || call.Target != statementsPath(id) || !timely(call) || !pass.Genuine(r.cfg.Network, keeper) {
+	if call.Method != http.MethodGet || call.Target != statementsPath(id) || !pass.Genuine(r.cfg.Network, keeper) || !r.isRecent(ctx, call) {
 		return errors.New("the pass is false, old, or for something else")
 	}
 	if _, err := r.identify(ctx, Credentials{App: call.App, Signer: hex.EncodeToString(call.Key)}, true, record.ScopeRead); err != nil {
@@ -268,6 +277,11 @@ func (r rules) MayShow(ctx context.Context, id record.QuestionID, pass *record.P
 		return err
 	}
 	return r.requireParty(ctx, call.App, contract)
+}
+
+// isRecent goes by the log's date if not by this node's clock, which may be wrong.
+func (r rules) isRecent(ctx context.Context, call *record.Call) bool {
+	return timely(call, time.Now()) || r.sync(ctx) == nil && timely(call, time.UnixMilli(r.logDate()))
 }
 
 // Erased goes by when the text's request reached the log, and by no node's clock. So a copy which

@@ -6,8 +6,10 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"hash/crc32"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -312,5 +314,39 @@ func TestAReasonIsKeptWithoutItsVoteRecord(t *testing.T) {
 			check(t, n.client().Erase(t.Context(), "kessa", id))
 			n.awaitText(words, false)
 		})
+	}
+}
+
+// A wrongClock is the rules of a keeper whose clock is far from that of the node which asks it. It heeds only the log's date.
+type wrongClock struct {
+	keeper.Rules
+	log *node
+}
+
+func (w wrongClock) MayShow(ctx context.Context, id record.QuestionID, pass *record.Pass, to record.Validator) (err error) {
+	w.log.Read(func(h *hall.Hall) {
+		if time.UnixMilli(h.Now().Unix).Sub(time.Unix(int64(pass.Call.Unix), 0)).Abs() > time.Minute {
+			err = errors.New("the pass is old")
+		}
+	})
+	return errors.Join(err, w.Rules.MayShow(ctx, id, pass, to))
+}
+
+// Here every node's clock is years ahead of the log's date.
+func TestAWrongClockHidesNoStatementFromABearer(t *testing.T) {
+	n := newNetwork(t)
+	rules := api.Rules(n.config.Network, n.nodes[0])
+	at, id := n.serveAlone(0, wrongClock{rules, n.nodes[0]}), record.QuestionFor("acme", "k")
+	n.expect(at, ask, `{"args":{},"statement":"We lay at anchor."}`, http.StatusAccepted, "receipt")
+	target := "/v1/questions/" + id.String() + "/statements"
+	n.expect(at, "GET "+target, "", http.StatusOK, "We lay at anchor.")
+
+	old := record.Call{App: "acme", Method: http.MethodGet, Target: target, Unix: 1e9}
+	old.Sign(n.config.Network, n.key)
+	check(t, rules.MayShow(t.Context(), id, old.PassTo(0), 0))
+	n.set(0, func(node *node) { node.lags = true })
+	n.idle(3 * time.Minute)
+	if rules.MayShow(t.Context(), id, old.PassTo(0), 0) == nil {
+		t.Error("a keeper that is behind took an old pass")
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -15,22 +16,12 @@ import (
 // submit gets an authenticated request on the log, and returns its receipt.
 // By then this node has applied all that was ordered before the call.
 func (s *server) submit(ctx context.Context, r *record.Request) (*client.Receipt, error) {
-	return twiceForBearers(ctx, r, func(r *record.Request) (*client.Receipt, error) {
-		if err := s.screen(ctx, r); err != nil {
-			return nil, err
-		}
-		return s.carry(ctx, r)
-	})
-}
-
-// twiceForBearers tries again if the log has refused a signature that this node made. The node may have been
-// behind then, so that the signature had expired, or the note misses an earlier try. By now it has caught up.
-func twiceForBearers[T any](ctx context.Context, r *record.Request, try func(*record.Request) (T, error)) (T, error) {
-	reply, err := try(r)
-	if p, ok := errors.AsType[*problem](err); ok && p.dated && visitOf(ctx).caller.secret != nil {
-		return try(new(*r))
+	var receipt *client.Receipt
+	err := s.screen(ctx, r)
+	if err == nil {
+		receipt, err = s.carry(ctx, r)
 	}
-	return reply, visitOf(ctx).server.withRefusalProof(ctx, r, err)
+	return receipt, s.withRefusalProof(ctx, r, err)
 }
 
 // screen turns away what this node should not carry to the log.
@@ -44,7 +35,39 @@ func (s *server) screen(ctx context.Context, r *record.Request) error {
 	return s.admit(r.App, record.QuestionFor(r.App, r.Key))
 }
 
+// carry tells a bearer of a noted refusal only once that covers every signature which any node made before the request came.
+//
+// This node may have been behind, and have met an old note. So once it has caught up, it has the note renewed, by the signature that
+// is refused already. A new one would be a claim of its own, which could be taken after another node had told the bearer "no".
 func (s *server) carry(ctx context.Context, r *record.Request) (*client.Receipt, error) {
+	receipt, err := s.carryOnce(ctx, r)
+	if first := notedRefusal(err); first != nil && r.ByNode {
+		return s.renew(ctx, r, first)
+	}
+	return receipt, err
+}
+
+func (s *server) renew(ctx context.Context, r *record.Request, first *accounts.Refusal) (*client.Receipt, error) {
+	latest := accounts.BearersExpiry(s.logDate(), first.Covers)
+	if !s.affords(r, first) {
+		return nil, unsure(errRepeats)
+	}
+	receipt, err := s.carryOnce(ctx, r)
+	if renewed := notedRefusal(err); renewed != nil && renewed.Covers < latest {
+		return nil, unsure(errHeldUp)
+	}
+	return receipt, err
+}
+
+// notedRefusal returns the cause of an error, if that is a refusal which the books have noted.
+func notedRefusal(err error) *accounts.Refusal {
+	if p, ok := errors.AsType[*problem](err); ok && p.cause != nil && p.cause.Covers != 0 {
+		return p.cause
+	}
+	return nil
+}
+
+func (s *server) carryOnce(ctx context.Context, r *record.Request) (*client.Receipt, error) {
 	// A node that is behind may meet an old copy of the request, and take its
 	// fate for news. The nonce rules that out. An appeal travels apart from it, and may land
 	// later, so a refusal is told only if the hall would refuse every copy from now on.
@@ -72,20 +95,14 @@ func (s *server) carry(ctx context.Context, r *record.Request) (*client.Receipt,
 		return nil, unsure(errors.New("the hall refused a copy of the request, but would take one now"))
 	case refusal.Unsettled: // Everyone has seen its signature by now, even if this node made it.
 		return nil, unsure(errors.New("the hall refused a copy of the request, but could take another"))
+	case r.ByNode && r.Until <= s.logDate():
+		return nil, unsure(errHeldUp)
 	case refusal.Code == accounts.TooLate:
 		if receipt, err := s.takenEarlier(r); receipt != nil || err != nil {
 			return receipt, err
 		}
 	}
-	told := refused(refusal)
-	told.dated = isDated(refusal)
-	return nil, told
-}
-
-// unsettled reports whether a refusal must not be told yet, since others may hold a signature of the request, and could
-// have it taken later. For a bearer that is one which another node made and carried, as none would have for what does not exist yet.
-func unsettled(ctx context.Context, refusal *accounts.Refusal) bool {
-	return refusal.Unsettled && (visitOf(ctx).caller.secret == nil || refusal.Code != accounts.NotFound)
+	return nil, refused(refusal)
 }
 
 // vet keeps off the log what the hall would refuse, unless the hall must remember that.
@@ -100,9 +117,11 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 		}
 		defer done()
 	}
-	refusal := s.foretellAfresh(ctx, r)
+	refusal, err := s.foretellAfresh(ctx, r)
 	switch {
-	case refusal == nil || unsettled(ctx, refusal):
+	case err != nil:
+		return err
+	case refusal == nil || refusal.Unsettled:
 		return s.vetRepeat(r, refusal)
 	case s.leavesToLog(r, refusal) && s.affords(r, refusal):
 		return nil
@@ -112,8 +131,10 @@ func (s *server) vet(ctx context.Context, r *record.Request) error {
 	if err := s.sync(ctx); err != nil {
 		return err
 	}
-	refusal = s.foretellAfresh(ctx, r)
-	if refusal == nil || unsettled(ctx, refusal) {
+	refusal, err = s.foretellAfresh(ctx, r)
+	if err != nil {
+		return err
+	} else if refusal == nil || refusal.Unsettled {
 		return s.vetRepeat(r, refusal)
 	}
 	if refusal.Code == accounts.TooLate {
@@ -150,18 +171,29 @@ func (s *server) foretell(r *record.Request) *accounts.Refusal {
 	return finish(func(look func()) { s.backend.Read(func(*hall.Hall) { look() }) })
 }
 
-// foretellAfresh signs a bearer's request again if its signature has expired, or an old refusal covers it.
-func (s *server) foretellAfresh(ctx context.Context, r *record.Request) *accounts.Refusal {
-	refusal, secret := s.foretell(r), visitOf(ctx).caller.secret
-	if refusal == nil || !isDated(refusal) || secret == nil {
-		return refusal
+var errHeldUp = errors.New("it was behind, and another copy of the request may have been refused since this one came")
+
+// foretellAfresh signs a bearer's request again if a note from before the request came covers it.
+// Any other may be of a later try, whose sender has been told "no" for good. Once the signature has expired, such a note may be gone.
+func (s *server) foretellAfresh(ctx context.Context, r *record.Request) (*accounts.Refusal, error) {
+	v, refusal := visitOf(ctx), s.foretell(r)
+	if !r.ByNode {
+		return refusal, nil
 	}
-	s.signFor(secret, r, refusal.Covers)
-	return s.foretell(r)
+	if refusal != nil && refusal.Covers != 0 && s.now() == v.reached {
+		s.signFor(v.caller.secret, r, v.reached, refusal.Covers)
+		refusal = s.foretell(r)
+	}
+	if refusal != nil && (refusal.Covers != 0 || r.Until <= s.logDate()) {
+		return nil, unsure(errHeldUp)
+	}
+	return refusal, nil
 }
 
-// isDated reports whether a refusal may not hold for a signature that expires later.
-func isDated(r *accounts.Refusal) bool { return r.Covers != 0 || r.Code == accounts.Unsigned }
+func (s *server) now() (now certificate.Moment) {
+	s.backend.Read(func(h *hall.Hall) { now = h.Now() })
+	return now
+}
 
 // admit turns new questions away while the validator is overloaded. One that is
 // already on the log costs nothing more, and its sender must get to hear of it.

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/turns"
 )
@@ -21,6 +23,7 @@ type visit struct {
 	server   *server
 	request  *http.Request
 	came     time.Time
+	reached  certificate.Moment // by this node's hall as it came; only of a write
 	cancel   context.CancelFunc // tells the handler that nobody is listening
 	seats    []*seat            // that it holds, besides its connection's
 	body     []byte             // only of a call, whose signature covers it
@@ -185,6 +188,9 @@ func (s *server) withVisits(next http.Handler) http.Handler {
 		ctx, cancel := context.WithCancel(r.Context())
 		defer cancel()
 		v := &visit{ResponseWriter: w, server: s, request: r, came: time.Now(), cancel: cancel, status: http.StatusOK}
+		if r.Method != http.MethodGet && (bearsToken(r) || r.Header.Get(client.HeaderApp) != "") {
+			v.reached = s.now()
+		}
 		if s.cfg.AccessLog != nil {
 			defer s.logAccess(v)
 		}

@@ -24,8 +24,8 @@ type waste struct {
 
 const wasteGrace = accounts.WasteGrace * 3 / 4
 
-// Anyone can be a holder of what does not exist yet. Those who say so get one part in this many of what all holders may waste.
-// So does one signed request, of what its application may.
+// Anyone may yet be a holder, of a new policy or by a move. Those who say so get one part in this many of what all holders may waste.
+// So does one request that its sender signed, of what its application may.
 const strangersPart = 64
 
 // These debtors have no application's name.
@@ -41,12 +41,13 @@ func (s *server) affords(r *record.Request, refusal *accounts.Refusal) bool {
 	} else {
 		s.backend.Read(func(h *hall.Hall) { debt = h.Waste(r) })
 	}
-	if debt > 0 && !s.waste.charge(replays(r), strangersPart*debt, time.Now()) {
+	if debt > 0 && !r.ByNode && !s.waste.charge(replays(r), strangersPart*debt, time.Now()) {
 		return false
 	}
 	debtor := r.App
 	if record.HolderKey(r.App) != nil {
-		if refusal != nil && refusal.Code == accounts.NotFound && !s.waste.charge(strangers, strangersPart*debt, time.Now()) {
+		isStranger := refusal != nil && (refusal.Code == accounts.NotFound || refusal.Code == accounts.Forbidden)
+		if isStranger && !s.waste.charge(strangers, strangersPart*debt, time.Now()) {
 			return false
 		}
 		debtor = allHolders

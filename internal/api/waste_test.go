@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -63,6 +64,24 @@ func TestOneReplayedRequestHoldsUpNoRetryOfAnother(t *testing.T) {
 		for range 5 {
 			n.expect(0, "POST /v1/contracts/kessa/cancellations", "{}", http.StatusAccepted, "receipt")
 		}
+		return
+	}
+	t.Error("it carried them all")
+}
+
+// Anyone can make a key, and be refused on a policy that has a holder.
+func TestStrangersRefusalsLeaveRoomForAHolders(t *testing.T) {
+	n := replaceHolderKey(t)
+	for range 2000 {
+		_, stranger := client.NewHolder()
+		response, text := n.curl(0, askHeld, `{"args":{}}`, bearer(stranger))
+		if response.StatusCode == http.StatusForbidden {
+			continue
+		} else if !strings.Contains(text, "too many repeats") {
+			t.Fatal(text)
+		}
+		n.expect(0, askHeld, `{"args":{}}`, http.StatusAccepted, "receipt", bearer(n.holder))
+		n.expect(0, moveHeld, `{}`, http.StatusUnprocessableEntity, "say what changes", bearer(n.holder))
 		return
 	}
 	t.Error("it carried them all")

@@ -137,6 +137,28 @@ func carryExplanation(a stream.Account) *record.Explanation {
 // IsReheard reports whether a hearing takes the place of one that an upgrade broke off.
 func (q *Question) IsReheard(h *Hearing) bool { return !q.Reheard.IsZero() && h.Called == q.Reheard }
 
+// Reopen starts afresh each window of an accepted answer that no appeal has used. Before an upgrade the old log
+// runs on while nobody can reach it, and does not show since when. So even a window that has passed opens.
+func (q *Question) Reopen(at Moment) {
+	q.Reopened = at
+	for side, opened := range q.Windows {
+		if !opened.IsZero() {
+			q.Windows[side] = at
+		}
+	}
+}
+
+// replayReopening reopens the windows before the first thing that came after an upgrade, at a height.
+// Only an answer that earlier rules accepted can have met one, and no window is the shorter for it.
+func (q *Question) replayReopening(at Moment, height uint64) {
+	if at.IsZero() || at.Height >= height || !q.Reopened.IsZero() || q.Status != Accepted {
+		return
+	}
+	if latest := q.LatestWindow(); q.Rounds[len(q.Rounds)-1].Carried && at.Height >= latest.Height && at.Clock >= latest.Clock {
+		q.Reopen(at)
+	}
+}
+
 // CarryMoment returns a place on the log from before an upgrade.
 func CarryMoment(m stream.Moment) Moment {
 	return Moment{Height: m.Height, Clock: m.Clock, Unix: m.Unix}

@@ -198,7 +198,7 @@ func TestACountWaitsUntilItsArticlesAreKnown(t *testing.T) {
 	for seats, known := range map[int]bool{30: false, 250: true} {
 		h := hearingOf(c, late(seats, 90))
 		tally := NewCounter(new(Question), c, h, among(400)).Tally()
-		n := NamingOf(h, c.Template(), among(400), tally.Ladders, func(seat int) []string { return []string{[]string{"planted", "true", "true"}[seat%3]} })
+		n := NamingOf(h, c.Template(), among(400), tally.Ladders, nil, func(seat int) []string { return []string{[]string{"planted", "true", "true"}[seat%3]} })
 		n.Delay(&tally)
 		if want := []Article{{Address: "true", Relied: known, Spoke: known}, {Address: "planted"}}; !slices.Equal(n.Articles, want) || tally.State.Passes() != known {
 			t.Errorf("with %d seats it is %v, and names %v", seats, tally.State, n.Articles)
@@ -316,7 +316,7 @@ func TestASplitsBarHasNoArticleReliedOn(t *testing.T) {
 	h := hearingOf(c, late(400, 90))
 	ladders := among(400).Ladders(h, c.Template(), &Question{Earlier: 1 << 20}, 0)
 	rung := ladders.Split[0]
-	n := NamingOf(h, c.Template(), among(400), ladders, func(seat int) []string {
+	n := NamingOf(h, c.Template(), among(400), ladders, nil, func(seat int) []string {
 		if rung.Seats-rung.Bar <= seat && seat < rung.Seats {
 			return []string{"planted"}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -75,11 +76,42 @@ func (l *Lacks) Gaps() (gaps []record.Gap) {
 // Seats that are down give no excuse, so one liar may be all who have.
 func (l *Lacks) Witnessed(seats, validators int) (gaps []record.Gap) {
 	for _, lack := range cmp.Or(l, new(Lacks)).Sites {
-		if lack.Gap.Cause != record.NoGap && lack.Lead > min(seats/2, ballot.Liars(validators)) {
+		if lack.Gap.Cause != record.NoGap && lack.Lead >= witnessesAmong(seats, validators) {
 			gaps = append(gaps, lack.Gap)
 		}
 	}
 	return gaps
+}
+
+func witnessesAmong(seats, validators int) int { return 1 + min(seats/2, ballot.Liars(validators)) }
+
+// Unheard returns the sites that as many seats have voted without. A seat's explanation may be a lie, so its address must be one of the brief's.
+func (h *Hearing) Unheard(t *contract.Template, brief *contract.Brief, validators int) (gaps []record.Gap) {
+	giving, known := map[record.Gap]int{}, slices.Concat(brief.Sources, brief.Links)
+	for seat := range h.Revealed().All {
+		vote, _ := t.UnpackVote(h.Vote(seat)) // It was taken.
+		for site, voice := range vote.Voices[:min(len(vote.Voices), len(brief.Voices))] {
+			gap := record.Gap{Site: uint8(site), Cause: record.Cause(voice.Cause)}
+			if voice.Kind != contract.Unheard || gap.Cause.Trouble() == record.Well {
+				continue
+			}
+			giving[gap]++
+			if giving[gap] == witnessesAmong(len(h.Seats), validators) {
+				gap.Address = cmp.Or(h.addressOf(gap, known), record.GapText(brief.AddressOf(site)))
+				gaps = append(gaps, gap)
+			}
+		}
+	}
+	return gaps
+}
+
+func (h *Hearing) addressOf(voted record.Gap, known []string) string {
+	for _, a := range h.Accounts {
+		if given := record.GapOf(voted.Site, a.Explanation.Gaps); given.Cause == voted.Cause && slices.ContainsFunc(known, given.IsAt) {
+			return given.Address
+		}
+	}
+	return ""
 }
 
 // OnlyGone reports whether all that the seats lack may have expired: pages that their sites deny, or the entries of a list.

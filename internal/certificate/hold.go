@@ -16,12 +16,12 @@ import (
 //
 // Invariant: a hold ends in the kept count, once its time is over or another appeal takes it on, or else in a sure
 // count that has read the link. So an unread link can delay an answer, and can never leave a question without one.
-// Another fault can, as in any appeal, if it outlasts the last try's patience: see [Counter.LeavesKept].
+// Another fault can, as in any appeal, if it outlasts the last try's patience: see [Counter.Leaves].
 //
 // A link that only some seats could read may leave no count that passes. That round is kept and held in the same way, but it has
 // no answer to fall back on, since the old one is what its readers saw corrected. A try that fails for another reason may replace it.
-// If a try fails, and [Counter.Refutes], the hold ends in that try, and not in the kept count.
-// So it does in a try that passes another award while it still lacks some link, unless a later one has gone back.
+// If a try fails, and [Counter.Refutes], the hold ends in that try, and not in the kept count. So it does in a try that
+// passes another award while it still lacks some link. Either is dropped if a later one hears as much, and goes back.
 type Hold struct {
 	_       struct{} `cbor:",toarray"`
 	Since   Moment

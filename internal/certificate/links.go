@@ -61,7 +61,8 @@ func (r *Round) DividedByLink() bool { return r.Without != contract.NoLink && !r
 
 // Dividing returns the worst link that some of an appeal's seats lack, if the others agree, but for those
 // who could be lying. Such a count has failed for a fault, and may pass once the link loads for all.
-func (k *Counter) Dividing() (worst contract.Link) {
+// One reader is enough, since it may be honest. If it lies, it only delays a question that would have ended with no answer.
+func (k *Counter) Dividing(named []Article) (worst contract.Link) {
 	k.catchUp()
 	giving, lacking, others, most := make([]int, len(k.votes)), 0, 0, 0
 	for seat, place := range k.input.Seats {
@@ -86,15 +87,23 @@ func (k *Counter) Dividing() (worst contract.Link) {
 		}
 		most = max(most, agreeing)
 	}
-	liars := ballot.Liars(k.roster.Size())
-	if isAnotherFault := lacking <= liars && 2*(most+lacking) <= len(k.input.Seats); isAnotherFault || others-most > liars {
-		return contract.NoLink
+	liars, mayAgree := ballot.Liars(k.roster.Size()), most+lacking
+	if absent := len(k.input.Seats) - k.revealed; absent <= liars { // They may be readers. More would be a fault of their own.
+		mayAgree += absent
 	}
-	if k.readers(func(int) bool { return true }) <= liars { // It may be invented, and then something else divides the honest.
+	isAnotherFault := lacking <= liars && 2*mayAgree <= len(k.input.Seats)
+	isReadByFew := func(a Article) bool { return !a.Relied && slices.Contains(k.q.Linked(), a.Address) } // No vote shows that beside a dead link.
+	if isAnotherFault || others-most > liars || k.readers(anySeat) == 0 && !slices.ContainsFunc(named, isReadByFew) {
 		return contract.NoLink
 	}
 	return worst
 }
+
+// KnowsLink reports whether more seats have read a link that others lack than could be lying.
+// Otherwise it may be invented, and then something else divides the honest, which another reading may mend.
+func (k *Counter) KnowsLink() bool { return k.readers(anySeat) > ballot.Liars(k.roster.Size()) }
+
+func anySeat(int) bool { return true }
 
 // heedReaders fails an appeal's count that needs seats which lack a link, if more who lack none differ from it than could be lying.
 // The link is then known to be there, and to matter, so the count is no answer to fall back on.
@@ -117,90 +126,8 @@ func (k *Counter) heedReaders(t *count.Tally) {
 	}
 }
 
-// Refutes reports whether a try shows the kept count to be wrong, whatever it has failed for: more seats have read a link, and give
-// another award, than could be lying. A vote does not say which of a site's links it lacks, so the try's articles may show that one has loaded.
-func (k *Counter) Refutes(try *Round) bool {
-	held := k.q.Held()
-	if held == nil || !held.Kept.LeavesAnswer() {
-		return false
-	}
-	k.catchUp()
-	lacked := k.lackedSites() | k.heldSites()
-	hasLoaded := slices.ContainsFunc(k.q.Linked(), func(link string) bool { return try.heard(link) && !held.Kept.heard(link) })
-	differing := k.seatsWhose(func(v *ruledVote) bool {
-		return (hasLoaded || v.whole&lacked != 0) && !v.Waits && v.Ruling.Award != k.q.keptAward()
-	})
-	return differing.Len() > ballot.Liars(k.roster.Size())
-}
-
-// LeavesKept reports whether a try shows that there is nothing new to read: its seats still do without a link, or come to the
-// kept award, or find that the pages have gone. Seats that a fault keeps from voting show nothing, since the link may be back.
-func (k *Counter) LeavesKept() bool {
-	k.catchUp()
-	leaving := k.seatsWhose(func(v *ruledVote) bool {
-		return v.linkless != 0 || v.isMute || !v.Waits && v.Ruling.Award == k.q.keptAward()
-	})
-	return k.roster.beyondLiars(leaving, k.input.Ladders.Sure) || 2*leaving.Len() > len(k.input.Seats)
-}
-
 func (k *Counter) seatsWhose(vote func(*ruledVote) bool) ballot.Set {
 	return ballot.SetOf(len(k.input.Seats), func(seat int) bool { return k.input.Seats[seat] > 0 && vote(k.voteOf(seat)) })
-}
-
-// heldSites has a bit for each site on which the kept count lacks a link.
-func (k *Counter) heldSites() (sites uint64) {
-	for site, link := range k.q.Held().Kept.linksBySite(k.asCase.Template()) {
-		if link != contract.NoLink {
-			sites |= 1 << site
-		}
-	}
-	return sites
-}
-
-func (r *Round) heard(address string) bool {
-	return slices.ContainsFunc(r.Articles, func(a Article) bool { return a.Spoke && a.Address == address })
-}
-
-// isNews reports whether a try may give an award without a link. The count that gave the kept one
-// has been made, and pages that have gone since could bring back the old one.
-func (k *Counter) isNews(vote contract.Vote, award int64) bool {
-	kept := k.q.Held().Kept
-	hasGone := func(site int) bool { return site >= len(vote.Voices) || vote.Voices[site].Kind != contract.Speaks }
-	switch award {
-	case k.q.keptAward():
-		return false
-	case k.q.Outcome().ownAward():
-		spoke := kept.speaking(k.asCase.Template())
-		return len(spoke) > 0 && !slices.ContainsFunc(spoke, hasGone)
-	}
-	return true
-}
-
-func (r *Round) speaking(t *contract.Template) (sites []int) {
-	return r.mostly(t, r.Hearing.Revealed(), contract.Speaks)
-}
-
-// HearsAllOf reports whether every site that spoke in an earlier round speaks in this one.
-func (r *Round) HearsAllOf(earlier *Round, t *contract.Template) bool {
-	speaking := r.speaking(t)
-	return !slices.ContainsFunc(earlier.speaking(t), func(site int) bool { return !slices.Contains(speaking, site) })
-}
-
-func (r *Round) ownAward() int64 { return r.RuledAs(contract.Answer{}).Ruling.Award }
-
-// keptAward returns that of the count which a question is held with, or of the old answer if that count gave no other.
-func (q *Question) keptAward() int64 {
-	kept := q.Held().Kept
-	if kept.Count.Verdict != Passed || kept.Count.Upholds {
-		kept = q.Outcome()
-	}
-	return kept.ownAward()
-}
-
-// RepeatsKept reports whether most of a try's seats, and more than could be lying, have done without a link, and come to the kept award again.
-func (k *Counter) RepeatsKept() bool {
-	repeating := k.seatsWhose(func(v *ruledVote) bool { return v.lacks != contract.NoLink && v.Waits })
-	return k.roster.beyondLiars(repeating, k.input.Ladders.Sure) && 2*repeating.Len() > len(k.input.Seats)
 }
 
 // readers counts the seats that have read a link which others lack, need no other, and differ in some way.
@@ -251,7 +178,7 @@ func (k *Counter) Without(r *Round) contract.Link {
 		return contract.NoLink
 	}
 	if !r.LeavesAnswer() {
-		return k.Dividing()
+		return k.Dividing(r.Articles)
 	}
 	k.catchUp()
 	if !r.Count.Upholds && k.voteOf(r.Count.Leader).failure != nil { // That ends the question.

@@ -7,7 +7,7 @@ func (s Status) String() string {
 func (s Side) String() string { return [...]string{"payer", "claimant"}[s] }
 
 func (c Cause) String() string {
-	return [...]string{"", "disagreement", "contract_failed", "fault", "needs_move", "beginning_in_doubt"}[c]
+	return [...]string{"", "disagreement", "contract_failed", "fault", "needs_move", "beginning_in_doubt", "refuted"}[c]
 }
 
 func (r AppealResult) String() string { return [...]string{"open", "lost", "won", "lapsed"}[r] }

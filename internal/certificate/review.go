@@ -11,6 +11,9 @@ const (
 	MostReviews = 2
 )
 
+// NoReviewLeft is the reason that goes with [Refuted].
+const NoReviewLeft = "its report has fallen in the appeal of another claim on the same loss, and it has had all of its reviews"
+
 // IsReview reports whether no party filed it.
 func (a *Appeal) IsReview() bool { return a.App == Reviewer }
 
@@ -27,10 +30,15 @@ func (q *Question) Reviews() (n int) {
 // InReview reports whether one is being heard.
 func (q *Question) InReview() bool { return q.Stage() > 0 && q.Appeals[q.Stage()-1].IsReview() }
 
-// isRefuted reports whether a review is being heard, and has yet to pass a count.
+// InStrictReview reports whether that is one in which silence upholds nothing, since the answer's own report has fallen in a twin's appeal.
+func (q *Question) InStrictReview() bool {
+	return q.InReview() && q.Appeals[q.Stage()-1].Request == q.reviewRequest(q.Stage()-1, true)
+}
+
+// isRefuted reports whether a strict review is being heard, and has yet to pass a count.
 func (q *Question) isRefuted() bool {
 	held := q.Held()
-	return q.InReview() && (held == nil || held.Kept.Count.Verdict != Passed)
+	return q.InStrictReview() && (held == nil || held.Kept.Count.Verdict != Passed)
 }
 
 // MayReview reports whether a question can have one now. Whether it is due rests on the policy's other questions.
@@ -39,6 +47,15 @@ func (q *Question) MayReview() bool {
 }
 
 // NextReview returns the one that would be filed.
-func (q *Question) NextReview() Appeal {
-	return Appeal{Request: record.Hash("review", q.ID[:], record.Number(uint64(len(q.Appeals)))), App: Reviewer, Side: Payer}
+func (q *Question) NextReview(isStrict bool) Appeal {
+	return Appeal{Request: q.reviewRequest(len(q.Appeals), isStrict), App: Reviewer, Side: Payer}
+}
+
+// reviewRequest stands for the request of a review that follows so many appeals. By it the record shows its kind.
+func (q *Question) reviewRequest(earlier int, isStrict bool) record.Digest {
+	kind := "plain review"
+	if isStrict {
+		kind = "review"
+	}
+	return record.Hash(kind, q.ID[:], record.Number(uint64(earlier)))
 }

@@ -1,13 +1,11 @@
 package certificate
 
 import (
-	"slices"
 	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/rules/count"
-	"github.com/tallyhall/tallyhall/internal/rules/ruling"
 )
 
 // A Round is one hearing, as it stood when it was counted for this question.
@@ -65,32 +63,6 @@ func (r *Round) RuledAs(answer contract.Answer) contract.Ruled {
 		ruled.Earlier, ruled.Ruling = r.Rulings[:own], r.Rulings[own]
 	}
 	return ruled
-}
-
-// Quiet returns the sites, by their voices, that most of a round's agreeing seats found silent. They have nothing to withdraw.
-func (r *Round) Quiet(t *contract.Template) []int {
-	return r.mostly(t, r.Count.Agreed, contract.Silent)
-}
-
-// mostly returns the sites that most of some seats gave one of some kinds of voice.
-func (r *Round) mostly(t *contract.Template, seats ballot.Set, kinds ...ruling.Kind) (sites []int) {
-	if r.Carried {
-		return nil
-	}
-	giving := map[int]int{}
-	for seat := range seats.All {
-		vote, _ := t.UnpackVote(r.Hearing.Vote(seat)) // It was taken.
-		for site, voice := range vote.Voices {
-			if !slices.Contains(kinds, voice.Kind) {
-				continue
-			}
-			giving[site]++
-			if giving[site] == seats.Len()/2+1 {
-				sites = append(sites, site)
-			}
-		}
-	}
-	return sites
 }
 
 // SureReport returns the answer that stands, if it is a report that a sure count has seen, and otherwise nil. An appeal's

@@ -28,20 +28,26 @@ type witnesses struct {
 	published int64
 }
 
-// faultless returns the seats whose votes lack no page that they sought.
-func (h *Hearing) faultless(t *contract.Template) ballot.Set {
+// faultless returns the seats whose votes lack no page that they sought, but for links on other sites than one, which may be [noSite].
+func (h *Hearing) faultless(t *contract.Template, site int) ballot.Set {
 	if h.Offered != nil {
 		return nil
 	}
 	votes := h.Said(t)
-	lacks := func(v contract.Voice) bool {
-		return v.Without != contract.NoLink || v.Kind == contract.Unheard && record.Cause(v.Cause) != record.NotNeeded
+	isDown := func(v contract.Voice) bool {
+		return v.Kind == contract.Unheard && record.Cause(v.Cause) != record.NotNeeded
 	}
 	return ballot.SetOf(len(h.Seats), func(seat int) bool {
-		vote := h.Seats[seat].Vote
-		return vote > 0 && !slices.ContainsFunc(votes[vote-1].Voices, lacks)
+		if h.Seats[seat].Vote == 0 {
+			return false
+		}
+		voices := votes[h.Seats[seat].Vote-1].Voices
+		lacksLink := site != noSite && site < len(voices) && voices[site].Without != contract.NoLink
+		return !lacksLink && !slices.ContainsFunc(voices, isDown)
 	})
 }
+
+const noSite = -1
 
 // witnessesOf takes namers in the order of their seats, and uses up that list.
 func witnessesOf(h *Hearing, roster *Roster, ladders *ballot.Ladders, faultless ballot.Set, namers []namer) witnesses {

@@ -96,12 +96,12 @@ func archive(ctx context.Context, dir, file string, withData bool, w io.Writer) 
 	if _, err := home.Load(dir); err != nil && !h.IsLocked() {
 		return fmt.Errorf("nothing was saved, since no node could start on these files: %w", err)
 	}
-	_, err = os.Lstat(file)
-	isFirst := errors.Is(err, os.ErrNotExist) && !order.HasVoted(h.MarkFile()) // Or else its data is lost, and not yet to come.
+	earlier := custody.EarlierAt(file)
+	isFirst := !earlier.Exists && !order.HasVoted(h.MarkFile()) // Or else its data is lost, and not yet to come.
 	if !withData || !hasData && isFirst {
 		return h.Archive(w, "")
 	}
-	backup, err := control.Open(ctx, dir, control.Backup, nil)
+	backup, err := control.Open(ctx, dir, control.Backup, earlier)
 	if err == nil {
 		defer backup.Close()
 		return custody.Save(h, filepath.Dir(file), w, backup)
@@ -115,7 +115,7 @@ func archive(ctx context.Context, dir, file string, withData bool, w io.Writer) 
 		return err
 	}
 	defer lock.Close()
-	return custody.BackUpClosed(ctx, h, w)
+	return custody.BackUpClosed(ctx, h, earlier, w)
 }
 
 // writeWhole gives a private file its name only once it is all on the disk.
@@ -198,9 +198,9 @@ func rewriteKeysCommand(verb, short string, rewrite func(dir string) error) *cob
 			if err != nil {
 				return err
 			}
-			lock, err := h.Lock()
+			lock, err := h.LockToChange()
 			if err != nil {
-				return fmt.Errorf("stop the node first: %w", err)
+				return err
 			}
 			defer lock.Close()
 			if err := rewrite(dir); err != nil {

@@ -33,9 +33,9 @@ finished, start your node again.`,
 			if err != nil {
 				return err
 			}
-			lock, err := h.Lock()
+			lock, err := h.LockToChange()
 			if err != nil {
-				return fmt.Errorf("stop the node first: %w", err)
+				return err
 			}
 			defer lock.Close()
 			if err := h.CheckFormat(); err != nil {

@@ -30,8 +30,8 @@ func upgradeCommand() *cobra.Command {
 		Long: `Upgrade converts the data of an earlier release. The network keeps its id, key and heights, and
 its applications, policies, results and open questions. Over two thirds of the validators must take part.
 
-With the old program, suspend every application, close every API to them, wait for a checkpoint, and
-stop every node: with kill -9, unless it is of rules 1.
+With the old program, suspend every application, quarantine the policies that --dry-run then names,
+close every API, wait for a checkpoint, and stop every node: with kill -9, unless it is of rules 1.
 Then run this with a new FOLDER that all the operators share. It refuses if anything happened after that checkpoint.
 It can be killed and run again, and leaves the old data whole. A validator that was down runs it
 later, with the same FOLDER, or one that holds a copy of another's upgrade.json.
@@ -99,6 +99,7 @@ func tryUpgrade(cmd *cobra.Command, run *upgrade.Run) error {
 		if report.Running || report.NotQuiet != "" {
 			listNames(p.out, "Before the stop, suspend these applications", report.Unsuspended)
 			listNames(p.out, "These policies have hearings under way, and may need a quarantine", report.BeingHeard)
+			listNames(p.out, "Before you close the APIs, quarantine these policies, or their answers may become final while nobody can appeal", report.Closing)
 		}
 		if report.NotQuiet != "" {
 			fmt.Fprintf(p.out, "An upgrade would be refused, since %s.\n", report.NotQuiet)

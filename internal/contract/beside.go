@@ -16,13 +16,14 @@ import (
 
 const (
 	markBytes = 6
-	// marksPerSource bounds a source's marks. Rows roll off oldest first, so the oldest have one each, and the last stands for all the rest.
+	// marksPerSource is the least room that a source has for marks.
 	marksPerSource = 16
 	// MaxMarks bounds a vote's.
 	MaxMarks = 3 * marksPerSource
 )
 
-// Beside returns the marks of the rows that source i keeps, and that began after what it reports, and then those of its close rows. There are none unless one row gives that alone.
+// Beside returns the marks of the ids of what source i reports, of the rows that it keeps and that began after that, and of its close rows.
+// Rows roll off oldest first, so the oldest have one each, and the last stands for all the rest. There are none unless one row gives that alone.
 func (c *Case) Beside(i int, values []any, report Answer) (marks []string) {
 	t := c.template
 	if !t.MarksRows || report.IsZero() || report.Inconclusive() != "" {
@@ -33,18 +34,47 @@ func (c *Case) Beside(i int, values []any, report Answer) (marks []string) {
 		return nil
 	}
 	later := slices.DeleteFunc(rows, func(row Answer) bool { return !t.beginsAfter(t.Span(row).First, report) })
-	closest, _, _ := c.closeRows(i, values, report)
+	marks = c.ownIDs(i, values, report)
+	closest, _, _ := c.closeRows(i, values, report, marks != nil)
 	if len(closest) > mostCloseRows {
 		closest = nil
 	}
-	var sum uint64
+	room, sum := marksPerSource-len(marks)-len(closest), uint64(0)
+	if marks == nil { // A count adds up only so many, and more could push out an id.
+		room = c.marksOfASource() - len(closest)
+	}
 	for n, hash := range hashRows(i, later) {
 		sum += hash
-		if n+1 < marksPerSource-len(closest) || n+1 == len(later) {
+		if n+1 < room || n+1 == len(later) {
 			marks, sum = append(marks, markOf(sum)), 0
 		}
 	}
 	return append(marks, closest...)
+}
+
+// MarksAsRow returns the mark that a report has at each source, as a row beside an earlier one.
+func (c *Case) MarksAsRow(report Answer) (marks []string) {
+	if !c.template.MarksRows || report.IsZero() || report.Inconclusive() != "" {
+		return nil
+	}
+	b, _ := c.Brief() // It has a subject.
+	for i := range b.Sources {
+		marks = append(marks, markOf(hashRows(i, []Answer{report})[0]))
+	}
+	return marks
+}
+
+// marksOfASource shares a vote's room among the sources that map data.
+func (c *Case) marksOfASource() int {
+	var b Brief
+	_ = c.template.listSources(&b, c.scope()) // It has done so before.
+	mapped := 0
+	for i := range b.Sources {
+		if b.Mapped(i) {
+			mapped++
+		}
+	}
+	return max(MaxMarks/mapped, marksPerSource)
 }
 
 // keepsOnlyOthers reports whether source i keeps some rows, and each is surely not the report's: it was seen beside that, or came clearly after the question.
@@ -100,20 +130,24 @@ func hashRows(source int, sorted []Answer) (hashes []uint64) {
 }
 
 func markOf(sum uint64) string {
-	return hex.EncodeToString(binary.LittleEndian.AppendUint64(nil, sum)[:markBytes])
+	mark := binary.LittleEndian.AppendUint64(nil, sum)[:markBytes]
+	mark[0] = min(mark[0], idHead-1)
+	return hex.EncodeToString(mark)
 }
 
 // In a packed vote the marks come last, after the head of a group with no sites.
 const marksHead = 0
 
-// appendMarks adds as many as fit a vote that is not deflated.
+// appendMarks adds as many as fit a vote that is not deflated. Ids go first, and all or none, since an appeal takes a row that has none of them for another.
 func appendMarks(packed []byte, marks []string) []byte {
 	fitting := min(len(marks), MaxMarks, (MaxAnswer-len(packed)-1)/markBytes)
-	if fitting <= 0 {
+	others := slices.DeleteFunc(slices.Clone(marks), isID)
+	ids := slices.DeleteFunc(slices.Clone(marks), func(mark string) bool { return !isID(mark) })
+	if fitting < max(len(ids), 1) {
 		return packed
 	}
 	packed = append(packed, marksHead)
-	for _, mark := range marks[:fitting] {
+	for _, mark := range append(ids, others...)[:fitting] {
 		packed, _ = hex.AppendDecode(packed, []byte(mark)) // It was encoded here.
 	}
 	return packed

@@ -16,10 +16,11 @@ import (
 const mostCloseRows = 8
 
 // closeRows returns their marks, and the other values. It also reports whether all of those are clearly later than the report.
-func (c *Case) closeRows(i int, values []any, report Answer) (marks []string, others []any, areLater bool) {
+// Beside a report that is known by its ids, a row is marked by its first, and so may be revised.
+func (c *Case) closeRows(i int, values []any, report Answer, byID bool) (marks []string, others []any, areLater bool) {
 	t := c.template
 	m, s, reader := c.readAgain(i, values)
-	areLater, twins := true, map[packedFields]int{}
+	areLater, twins := true, map[string]int{}
 	for _, value := range values {
 		row, misfit := reader.read(value)
 		if row == nil {
@@ -32,7 +33,10 @@ func (c *Case) closeRows(i int, values []any, report Answer) (marks []string, ot
 			others, areLater = append(others, value), areLater && isLater
 			continue
 		}
-		fields := packFields(row)
+		fields := string(packFields(row))
+		if ids := reader.idsOf(i, value); byID && ids != nil {
+			fields = ids[0]
+		}
 		digest := sha256.Sum256(fmt.Appendf(nil, "close %d %d %s", i, twins[fields], fields))
 		marks = append(marks, markOf(binary.LittleEndian.Uint64(digest[:])))
 		twins[fields]++
@@ -46,7 +50,7 @@ func (c *Case) withoutCloseRows(i int, values []any, report Answer, beside []str
 	if len(beside) == 0 {
 		return values
 	}
-	marks, others, hasRolled := c.closeRows(i, values, report)
+	marks, others, hasRolled := c.closeRows(i, values, report, len(idsAmong(beside, i)) > 0)
 	if !hasRolled || slices.ContainsFunc(marks, func(mark string) bool { return !slices.Contains(beside, mark) }) {
 		return values
 	}

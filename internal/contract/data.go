@@ -19,6 +19,7 @@ const maxRows = 100_000
 type mapping struct {
 	row    *shape
 	paths  [][]string // where each field of a row lies within a selected value
+	ids    [][]string // and where its ids do: see beside_ids.go
 	where  *program   // nil keeps every row
 	naming []*program // see [parser.namingParts]
 	sort   *program   // nil keeps their order

@@ -11,7 +11,7 @@ import (
 
 // mapped returns the answer that a case makes of a file, or else the error.
 func mapped(c *Case, body string) string {
-	values, err := must(selector.Compile(must(c.Brief()).Request(0).Select)).Select([]byte(body))
+	values, _, err := must(selector.Compile(must(c.Brief()).Request(0).Select)).Select([]byte(body))
 	if err != nil {
 		return err.Error()
 	}

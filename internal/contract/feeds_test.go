@@ -22,7 +22,7 @@ const silent, unclear = "silent", "unclear"
 func outcomeOnFeed(source []byte, params, body string) string {
 	terms := must(must(contract.Parse(source)).Bind([]byte(params)))
 	c := must(contract.Cover{{Terms: terms}}.Ask(nil, time.Date(2029, 1, 1, 0, 0, 0, 0, time.UTC)))
-	values, err := must(selector.Compile(must(c.Brief()).Request(0).Select)).Select([]byte(body))
+	values, _, err := must(selector.Compile(must(c.Brief()).Request(0).Select)).Select([]byte(body))
 	if err != nil {
 		return unclear
 	}

@@ -20,6 +20,7 @@ type Awarded struct {
 	Began int64              // that of the incident which had it, whose terms may hold for the whole span
 	Lends bool               // they surely do, as far as it reaches
 	Kept  bool               // they are an earlier edition's
+	Cuts  []int64            // beginnings that are asked about apart from those just before, whatever they have had
 }
 
 // Hidden says where to look behind an answer.
@@ -51,6 +52,8 @@ func (c *Case) Behind(a Answer, had []Awarded) (h Hidden) {
 		from, until := p.From, cmp.Or(p.Until, last)
 		for _, incident := range had {
 			switch period, covered := c.cover.at(c.onClock(incident.Began)); {
+			case covered && period == i && incident.Lends:
+				until = laterOf(until, c.onClock(min(incident.Last, incident.Began+t.IncidentAt(incident.Began).Reach())+1))
 			case covered && period == i:
 				until = laterOf(until, c.onClock(incident.Last+1))
 			case incident.Lends && (incident.Kept || covered && period < i):
@@ -78,8 +81,15 @@ func (c *Case) Behind(a Answer, had []Awarded) (h Hidden) {
 // divide cuts some time wherever the most that it has been awarded changes. Or else an incident that has been paid would hide the next.
 func (c *Case) divide(from, until time.Time, had []Awarded, worth Ruling) (stretches []stretch) {
 	for from.Before(until) {
-		s := stretch{from: from, until: until}
+		s, isCut := stretch{from: from, until: until}, false
 		for _, h := range had {
+			for _, began := range h.Cuts {
+				cut := c.onClock(began)
+				isCut = isCut || cut.Equal(from)
+				if cut.After(from) {
+					s.until = earlierOf(s.until, cut)
+				}
+			}
 			start, end := c.onClock(h.First), c.onClock(h.Last+1)
 			if start.After(from) {
 				s.until = earlierOf(s.until, start)
@@ -87,7 +97,7 @@ func (c *Case) divide(from, until time.Time, had []Awarded, worth Ruling) (stret
 				s.until, s.award = earlierOf(s.until, end), max(s.award, h.Award(worth))
 			}
 		}
-		if n := len(stretches); n > 0 && stretches[n-1].award == s.award {
+		if n := len(stretches); n > 0 && !isCut && stretches[n-1].award == s.award {
 			s.from, stretches = stretches[n-1].from, stretches[:n-1]
 		}
 		stretches, from = append(stretches, s), s.until

@@ -120,11 +120,12 @@ func (t *Template) Follow(params, before, after []byte) []byte {
 // CarryArgs returns args that any template has taken, without those that this one lacks.
 func (t *Template) CarryArgs(args []byte) []byte { return t.args.carry(args, nil) }
 
-// TakesArgsOf reports whether a template has each of another's args, and requires those that the other does.
+// TakesArgsOf reports whether a template has each of another's args, and requires just those that the other does.
 func (t *Template) TakesArgsOf(other *Template) bool {
-	return !slices.ContainsFunc(other.args.fields, func(theirs *shape) bool {
+	isNewDemand := func(own *shape) bool { return own.isRequired() && other.args.index(own.name) < 0 }
+	return !slices.ContainsFunc(t.args.fields, isNewDemand) && !slices.ContainsFunc(other.args.fields, func(theirs *shape) bool {
 		i := t.args.index(theirs.name)
-		return i < 0 || !t.args.fields[i].holdsSame(theirs) || theirs.isRequired() && !t.args.fields[i].isRequired()
+		return i < 0 || !t.args.fields[i].holdsSame(theirs) || theirs.isRequired() != t.args.fields[i].isRequired()
 	})
 }
 

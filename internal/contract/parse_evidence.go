@@ -85,7 +85,7 @@ func (p *parser) sourceGroup(n node, subject vars) *sourceGroup {
 		g.addresses, g.index = p.expression(n.get("index"), subject, textsTypes...), true
 	case n.get("data").present():
 		g.format = selector.Format(n.get("format").oneOf("json", "csv", "xml"))
-		p.groupKeys(g, n, subject, "data", "format", "select", "row", "where", "sort", "silent", "answer")
+		p.groupKeys(g, n, subject, "data", "format", "select", "row", "ids", "where", "sort", "silent", "answer")
 		g.addresses = p.expression(n.get("data"), subject, textsTypes...)
 		path := n.get("select").required("give a JSONPath, or an XPath for XML")
 		g.selector, g.selectorLine = p.pattern(path, subject), path.line
@@ -102,7 +102,7 @@ func (p *parser) sourceGroup(n node, subject vars) *sourceGroup {
 func (p *parser) mapping(n node, format selector.Format, subject vars) *mapping {
 	answer := n.get("answer")
 	if !answer.present() {
-		for _, key := range []string{"row", "where", "sort", "silent"} {
+		for _, key := range []string{"row", "ids", "where", "sort", "silent"} {
 			if n.get(key).present() {
 				answer.fail("is missing", "give an expression for each field of the answer, or leave out "+key)
 			}
@@ -117,6 +117,7 @@ func (p *parser) mapping(n node, format selector.Format, subject vars) *mapping 
 	for _, f := range m.row.fields {
 		m.paths = append(m.paths, pathOf(row.get(f.name).get("at"), f.name, format))
 	}
+	m.ids = idPaths(n.get("ids"), format)
 	one := subject.with("row", m.row)
 	all := subject.with("rows", &shape{kind: listKind, item: m.row, max: maxRows, celType: types.NewListType(m.row.celType)})
 	m.where = p.expression(n.get("where"), one, types.BoolType)
@@ -134,6 +135,21 @@ func (p *parser) mapping(n node, format selector.Format, subject vars) *mapping 
 		m.answer = append(m.answer, p.expression(field, all, f.celType))
 	}
 	return m
+}
+
+func idPaths(n node, format selector.Format) (paths [][]string) {
+	const most = 4
+	if !n.present() {
+		return nil
+	}
+	if !n.is(sequence) || len(n.items()) == 0 || len(n.items()) > most {
+		n.fail(fmt.Sprintf("is not a list of 1 to %d places", most), "say where a row's ids lie, as in ids: [id, properties.ids]")
+		return nil
+	}
+	for _, at := range n.items() {
+		paths = append(paths, pathOf(at, "", format))
+	}
+	return paths
 }
 
 func (p *parser) articleRules(n node, subject vars) *articleRules {

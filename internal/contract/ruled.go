@@ -125,6 +125,22 @@ func (c *Case) Event(vote Vote, appeal bool) Event {
 	return e
 }
 
+// Essence returns bytes that two votes share if the same report settles both. Which sites a seat waited for is then a matter of luck.
+func (c *Case) Essence(vote Vote) []byte {
+	w := weighings.Get().(*weighing)
+	defer weighings.Put(w)
+	if p, fits := c.panelFor(vote); fits && w.start(c, vote, p) {
+		var report Voice
+		for _, said := range w.form.Pinning(w.voices) {
+			report = Voice{Kind: Speaks, Statements: append(report.Statements, w.said[said.Origin])}
+		}
+		if report.Kind == Speaks {
+			vote = Vote{Voices: []Voice{report}}
+		}
+	}
+	return vote.pack(nil)
+}
+
 // A panel is what a ruling needs of a [Brief], a byte for each. None is 0, since there is always a site.
 type panel uint32
 

@@ -89,7 +89,7 @@ func (c *Case) stateOn(before []byte, p payout.Payment, ruling Ruling, reading *
 func stateAfter(state []byte, s *scope) (next []byte, err error) {
 	t := s.terms.template
 	var input []byte
-	if !t.updatesReadOutcome && s.award == 0 {
+	if !t.updatesReadOutcome && s.award == 0 && s.paid == 0 {
 		input = s.terms.params.appendSome(make([]byte, 0, 256), usesOf(t.update...).params)
 		input = append(input, state...)
 	}

@@ -63,13 +63,17 @@ func (t *Template) BeginsOutside(a Answer, articles *Articles) bool {
 func (t *Template) MayBeOneIncident(a, b Answer) bool {
 	one, other := t.Span(a), t.Span(b)
 	within := t.IncidentAt(one.First).Within
-	return one != Span{} && t.mayBeOne(Span{First: one.First - within, Last: one.Last + within}, other)
+	return one != Span{} && t.MayBeOne(Span{First: one.First - within, Last: one.Last + within}, other)
 }
 
 // BeginTogether reports whether two answers both date their incidents, and those may be one.
-func (t *Template) BeginTogether(a, b Answer) bool { return t.mayBeOne(t.Span(a), t.Span(b)) }
+func (t *Template) BeginTogether(a, b Answer) bool { return t.MayBeOne(t.Span(a), t.Span(b)) }
 
-func (t *Template) mayBeOne(a, b Span) bool {
+// BeginsWith reports the same of an answer and a span.
+func (t *Template) BeginsWith(a Answer, s Span) bool { return t.MayBeOne(t.Span(a), s) }
+
+// MayBeOne reports whether two spans may hold the same beginning, within its tolerance.
+func (t *Template) MayBeOne(a, b Span) bool {
 	if a == (Span{}) || b == (Span{}) {
 		return false
 	}

@@ -106,6 +106,13 @@ func (v Vote) Speaks() bool {
 	return slices.ContainsFunc(v.Voices, func(voice Voice) bool { return voice.Kind != Silent })
 }
 
+// AddsTo reports whether some site says what it did not in an earlier vote. One that is now silent or unheard adds nothing.
+func (v Vote) AddsTo(earlier Vote) bool {
+	return !slices.EqualFunc(v.Voices, earlier.Voices, func(is, was Voice) bool {
+		return is.Kind == Silent || is.Kind == Unheard || is.Kind == was.Kind && slices.EqualFunc(is.Statements, was.Statements, sameStated)
+	})
+}
+
 // Mixed reports whether the sites' statements differ, as they do while a correction is passing through them.
 func (v Vote) Mixed() bool { return len(v.statements()) > 1 }
 

@@ -3,8 +3,6 @@ package founding
 import (
 	"errors"
 	"fmt"
-	"os"
-	"syscall"
 
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -20,8 +18,8 @@ type operator struct {
 
 func attend(dir string, folder *Folder) (o *operator, err error) {
 	o = &operator{folder: folder, home: &home.Home{Dir: dir}}
-	if info, err := os.Stat(dir); err == nil && int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
-		return nil, fmt.Errorf("%s belongs to another user; run this as that one, or its node could not read what this writes", dir)
+	if err := home.CheckOwnerOf(dir); err != nil {
+		return nil, err
 	}
 	if exists(dir, home.KeysFile) {
 		if o.home, err = home.Load(dir); err != nil {

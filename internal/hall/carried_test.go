@@ -71,7 +71,10 @@ func oldPolicy(id string, history ...stream.Revision) *stream.Policy {
 
 // carryAccepted carries a policy with one answer whose window of a minute has just opened.
 func (r removal) carryAccepted(p *stream.Policy, answer string, ruling stream.Ruling) record.QuestionID {
-	is := r.hall.Now()
+	return r.carryAcceptedAt(r.hall.Now(), p, answer, ruling)
+}
+
+func (r removal) carryAcceptedAt(is certificate.Moment, p *stream.Policy, answer string, ruling stream.Ruling) record.QuestionID {
 	now := stream.Moment{Height: is.Height, Clock: is.Clock, Unix: is.Unix}
 	q := &stream.Question{
 		ID: record.QuestionFor("claimant", p.ID), Contract: p.ID, Owner: p.Owner, Version: len(p.History), Status: "accepted", Position: 1,
@@ -82,7 +85,7 @@ func (r removal) carryAccepted(p *stream.Policy, answer string, ruling stream.Ru
 	}
 	p.Positions, p.Questions = 1, 1
 	r.carry(p, q)
-	r.unsealed = append(r.unsealed, now.Height)
+	r.unsealed = append(r.unsealed, r.hall.Now().Height)
 	return q.ID
 }
 
@@ -241,4 +244,33 @@ func TestAnOfferThatNobodyConsentedToDeniesNoEarlierLoss(t *testing.T) {
 	r.must("payer", record.Move, "p", `{"template":"strike@3","earlier":"replace","propose":true}`)
 	r.must("claimant", record.Move, "p", `{"template":"strike@3","earlier":"replace"}`)
 	r.wantPaid(3, -150, 1000)
+}
+
+// The old log runs on while the operators keep every API closed, and a quarantine keeps the answer from being final.
+func TestAWindowThatRanOutBeforeAnUpgradeOpensAnew(t *testing.T) {
+	t.Parallel()
+	r := newCarried(t)
+	r.pass(time.Second)
+	accepted := r.hall.Now()
+	r.pass(2 * time.Minute)
+	upgraded := r.hall.Now()
+	corrected := r.carryAcceptedAt(accepted, oldPolicy("p"), strikeAt(0), stream.Ruling{Award: 1000})
+	unappealed := r.carryAcceptedAt(accepted, oldPolicy("q"), strikeAt(0), stream.Ruling{Award: 1000})
+	r.reportFor(50*time.Second, strings.Replace(strikeAt(0), ":60", ":6", 1))
+	r.alone = false
+	r.must("payer", record.Appeal, corrected.String(), "")
+	if q := r.await(corrected, 5*time.Minute); q == nil || q.Status != certificate.Final || q.Paid != 0 {
+		t.Errorf("the claim whose report was corrected is %s", ledgerTell(q))
+	}
+	if q := r.await(unappealed, 5*time.Minute); q == nil || q.Paid != 1000 || q.Ended.Clock < upgraded.Clock+time.Minute {
+		t.Errorf("the answer that nobody appealed is %s", ledgerTell(q))
+	}
+	r.wantExportable(r.await(corrected, 0))
+	r.wantExportable(r.await(unappealed, 0))
+
+	forged := *r.claim("p", strikeAt(0))
+	forged.Reopen(forged.Accepted)
+	if certificate.Verify(&forged, certificate.Context{Case: r.hall.Case(&forged), Roster: r.hall.RosterOf, Seal: sealOf}) == nil {
+		t.Error("an answer that met no upgrade verifies with reopened windows")
+	}
 }

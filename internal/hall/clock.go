@@ -26,6 +26,9 @@ const (
 	// An idle log slows to about a block a second, and that is no halt.
 	leastHalt, mostTick = 1250 * time.Millisecond, certificate.LongestBlock
 
+	// CreepTime is what the log's voters have seen to pass, at least, for each block whose date grows by a single millisecond.
+	CreepTime = 800 * time.Millisecond
+
 	// usualSealing is the most blocks that a seal takes in a network that keeps up.
 	usualSealing = 6
 	// farBehind is the least time for which a seal must be late, before new questions are refused.
@@ -37,15 +40,18 @@ func (c *clock) tick(block Block) certificate.Moment {
 	if !c.Now.IsZero() {
 		most := min(max(2*c.Tick, leastHalt), mostTick)
 		elapsed = time.Duration(min(max(voted-c.Voted, 0), most.Milliseconds())) * time.Millisecond
-		if elapsed == time.Millisecond {
-			// The median never goes back. When clocks that ran ahead are put right,
-			// it creeps by a millisecond until they catch up, and blocks keep time instead.
+		// Neither the median nor the date goes back. When clocks that ran ahead are
+		// put right, those creep until they catch up, and blocks keep time instead.
+		dated := block.Time.UnixMilli() - c.Now.Unix
+		if elapsed == time.Millisecond && dated <= 1 {
+			elapsed = CreepTime
+		} else if elapsed == time.Millisecond {
 			elapsed = c.Beat
 		}
 		c.Beat += (min(elapsed, 2*c.Beat) - c.Beat) / 8
 		c.Tick += (elapsed - c.Tick) / 8
 		// Dates creep only if the voters find them far ahead, and then they bound nothing.
-		if dated := block.Time.UnixMilli() - c.Now.Unix; dated > 1 || voted-c.Voted > 1 {
+		if dated > 1 || voted-c.Voted > 1 {
 			elapsed = c.within(elapsed, time.Duration(min(dated, 2*mostTick.Milliseconds()))*time.Millisecond)
 		}
 	}

@@ -80,3 +80,25 @@ func TestTheClockStandsStillWhileTheNetworkIsClosedOrMakesNoSeals(t *testing.T) 
 		}
 	}
 }
+
+// The log was idle when its date leapt. It then makes ten blocks a second, of which one creeps.
+func TestWhileDatesCreepTheClockKeepsToTheLogsWord(t *testing.T) {
+	c, stamp, median := clock{Tick: firstTick, Beat: firstTick}, time.Unix(1e9, 0), time.Unix(1e9, 0)
+	tick := func(dated, voted time.Duration) {
+		stamp, median = stamp.Add(dated), median.Add(voted)
+		c.tick(Block{Height: c.Now.Height + 1, Time: stamp, Lag: stamp.Sub(median)})
+	}
+	for _, pace := range []time.Duration{100 * time.Millisecond, 1100 * time.Millisecond} {
+		for range 100 {
+			tick(pace, pace)
+		}
+		tick(time.Hour, time.Hour)
+		began := c.Now.Clock
+		for block := range 600 {
+			tick(time.Duration(1+min(block%10, 1))*time.Millisecond, time.Millisecond)
+		}
+		if ran := c.Now.Clock - began; ran > time.Minute || ran < 45*time.Second {
+			t.Errorf("after blocks of %v, the clock has run for %v in a minute", pace, ran)
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -26,10 +27,12 @@ type court struct {
 	*stage
 	judges    []*judge.Judge
 	web       map[string]source.Page
+	files     map[string]string                               // JSON, which is read as each request asks
 	fault     func(v int, address string) (source.Page, bool) // what a validator gets in a page's place
 	slow      map[string]time.Duration
 	lag       map[int]time.Duration // that each validator's model takes
 	modelFail func(judge.Page) error
+	isBeside  func(prompt, page string) bool // whether the model finds a page to be on something else
 	under     []delivery
 	requests  int
 }
@@ -77,7 +80,7 @@ func (c *court) sitAll(effects hall.Effects) {
 func (c *court) work(v int, j *judge.Judge) {
 	work := j.Ready()
 	for _, f := range work.Fetches {
-		c.under = append(c.under, delivery{c.now.Add(c.slow[shortAddress(f.URL)]), func() { j.OnFetched(c.now, f, new(c.serve(v, f.URL))) }})
+		c.under = append(c.under, delivery{c.now.Add(c.slow[shortAddress(f.URL)]), func() { j.OnFetched(c.now, f, new(c.serve(v, f.Request))) }})
 	}
 	for _, call := range work.Calls {
 		reply, err := c.think(call)
@@ -104,9 +107,12 @@ func shortAddress(url string) string {
 
 var pageGone, pageDown = source.Page{Outcome: source.Missing}, source.Failed("", source.Unreachable, "")
 
-func (c *court) serve(v int, url string) source.Page {
+func (c *court) serve(v int, request source.Request) source.Page {
+	url := request.URL
 	page, isThere := c.web[shortAddress(url)]
-	if !isThere {
+	if body, isFile := c.files[shortAddress(url)]; isFile {
+		page = web.Parse(request, []byte(body), "application/json")
+	} else if !isThere {
 		page = pageGone
 	}
 	if c.fault != nil {
@@ -128,7 +134,7 @@ func (c *court) think(call *judge.Call) (judge.Reply, error) {
 		return judge.Reply{Yes: true}, nil
 	}
 	said := regexp.MustCompile(`\{.*\}`).FindString(call.Page.Text)
-	if said == "" {
+	if said == "" || c.isBeside != nil && c.isBeside(call.Prompt, call.Page.Text) {
 		return judge.Reply{Answer: contract.NothingReported, Disputed: strings.Contains(call.Page.Text, "We withdraw")}, nil
 	}
 	answer, err := call.Template.ParseAnswer([]byte(said))

@@ -30,6 +30,7 @@ func TestAMoveLeavesAloneWhatEditionsShare(t *testing.T) {
 		"window":    {"limit:", "appeal_window: 90d\nlimit:", "must consent"},
 		"patience":  {"limit:", "patience: 30d\nlimit:", "must consent"},
 		"state":     {"state.claims + 1", "1000000000000000", "must consent"},
+		"new arg":   {"args: {", "args: {form: int, ", "must consent"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRemoval(t)
@@ -104,5 +105,24 @@ func TestAClaimIsAskedAgainUnderAnEditionWithADeductible(t *testing.T) {
 	r.pass(time.Minute)
 	if paid := r.paidOn("q"); paid != 500 {
 		t.Errorf("it was paid %d", paid)
+	}
+}
+
+func TestAClaimantsAppealIsAskedUnderTheOldEditionToo(t *testing.T) {
+	for _, earlier := range []string{"keep", "offer"} {
+		t.Run(earlier, func(t *testing.T) {
+			r := newRemoval(t)
+			r.publish(2, "48.0", "1000.0")
+			r.must("payer", record.Move, "p", `{"template":"strike@2","earlier":"`+earlier+`"}`)
+			r.allAnswer(strings.Replace(strikeAt(10), ":60", ":40", 1))
+			id := r.must("claimant", record.Ask, "p", "{}")
+			(&newsroom{stage: r.stage}).accept(id)
+			r.run(3 * time.Second)
+			r.allAnswer(strikeAt(10))
+			r.must("claimant", record.Appeal, id.String(), "")
+			r.await(id, 5*time.Minute)
+			r.run(time.Minute)
+			r.wantInAll(1000)
+		})
 	}
 }

@@ -208,3 +208,19 @@ func TestADayOnWhichAnEditionEndsIsPaidOnlyByTheNext(t *testing.T) {
 	r.try(2, strikeOn(747, 60))
 	r.wantInAll(1000)
 }
+
+// The last claim is paid though none of its award is new. The one before it is due as little, and leaves the same state as it was.
+func TestAPaymentUpdatesTheStateWhateverANodeHasSettledBefore(t *testing.T) {
+	r := newRemoval(t)
+	r.publish(2, "How long", "For how long") // A template of its own, of which no other test leaves anything remembered.
+	r.create("strike@2", "q", `{"feed":"old","payout":1000,"cover":3500}`)
+	r.create("strike@2", "other", `{"feed":"old","payout":0,"cover":0}`)
+	r.must("payer", record.Amend, "q", `{"params":{"cover":0}}`)
+	r.skipTo(34 * ledgerDay)
+	r.wantClaimPaid("q", 748, 0)
+	r.claimWith("other", `{"incident":"idle"}`, strikeAt(730))
+	q := r.claimWith("q", `{"incident":"first"}`, strikeAt(730))
+	if state := r.policy("q").State(0); q.Paid != 1000 || string(state) != `{"claims":1}` {
+		t.Errorf("it is %s, and leaves the state %s", ledgerTell(q), state)
+	}
+}

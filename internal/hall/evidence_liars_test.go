@@ -1,6 +1,7 @@
 package hall_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -146,5 +147,26 @@ func TestALinkThatNobodyHasReadIsNotWhatDividesAnAppeal(t *testing.T) {
 		}
 		c.appeal(certificate.Payer, id, "b/news/9")
 		c.expectFinal(id, 1000)
+	}
+}
+
+// The link is invented. The liars answer first, and say that they wait for the sites.
+func TestLiarsWhoWaitForASiteVoidNoHeldAnswer(t *testing.T) {
+	t.Parallel()
+	c := newLinkCase(t, 100, func(cfg *hall.Config) {
+		cfg.LinkHold, cfg.Patience, cfg.AppealWindow = 10*time.Second, 20*time.Second, 5*time.Second
+	})
+	for i := range 60 {
+		c.all(reads(53))
+		c.id = c.ask("feeds", fmt.Sprint("i", i))
+		c.answer(c.id)
+		c.mind = func(d kernel.Duty) conduct {
+			if c.lies(d.To) && d.Repeat {
+				return c.commit(d, d.Case.Template().PackVote(d.Case.VoteOf(contract.Answer{})))
+			}
+			return conduct{answer: reads(53).answer, without: contract.LinkDown, late: int(d.To) % 8}
+		}
+		c.appealWith(certificate.Payer, errata)
+		c.expect(100, certificate.Lost)
 	}
 }

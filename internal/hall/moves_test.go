@@ -271,10 +271,16 @@ func TestAWatchFollowsAMoveAndClaimsOnlyWhatIsUnpaid(t *testing.T) {
 	r.wantPaid(1, 10, 1000)
 	r.must("payer", record.ChangeAll, "", `{"contracts":["p","q"],"filter":{"params":{"feed":"old"}},"move":{"params":{"feed":"new"}}}`)
 	r.pass(time.Minute)
+	opened := map[[16]byte]uint64{r.policy("q").Watch.Subject: 1} // That of the old feed stays, and opens none.
+	var watches, claims uint64
 	for w := range r.hall.Books().Watches("payer", "") {
-		if w.Policies != 2 || w.Claims.Opened != 1 {
+		watches, claims = watches+1, claims+w.Claims.Opened
+		if w.Policies != 2 || w.Claims.Opened != opened[w.Subject] {
 			t.Errorf("a watch has %d policies, and opened %d claims", w.Policies, w.Claims.Opened)
 		}
+	}
+	if watches != 2 || claims != 1 {
+		t.Errorf("%d watches opened %d claims", watches, claims)
 	}
 	if r.paidOn("p") != 1000 || r.paidOn("q") != 1000 {
 		t.Errorf("they were paid %d and %d", r.paidOn("p"), r.paidOn("q"))

@@ -113,6 +113,29 @@ func TestAnEarlyClaimIsNotPaidByTermsThatHaveEndedSince(t *testing.T) {
 	}
 }
 
+// A keep that lowers nothing leaves its day to the old edition, and no later one.
+func TestAnEarlyClaimIsPaidByAKeptEditionOnlyForItsLastDay(t *testing.T) {
+	for hour, want := range map[time.Duration]int64{960: 1000, 1008: 0} {
+		t.Run(fmt.Sprint(want), func(t *testing.T) {
+			r := newRemoval(t)
+			r.must("payer", record.Create, "strike", `[{"id":"own","params":{"feed":"old","payout":1000,"cover":3500}}]`)
+			r.skipTo(40 * ledgerDay)
+			id := r.accepted("own", "nothing")
+			r.must("payer", record.Move, "own", `{"params":{"feed":"new"},"earlier":"keep"}`)
+			r.skipTo((hour + 1) * time.Hour)
+			r.allAnswer(strikeOn(hour, 60))
+			r.must("payer", record.Appeal, id.String(), "")
+			if q := r.await(id, 5*time.Minute); q.Paid != want {
+				t.Errorf("it is %s", ledgerTell(q))
+			}
+			r.await(r.accepted("own", strikeOn(hour, 60)), 5*time.Minute)
+			if paid := r.paidOn("own"); paid != 1000 {
+				t.Errorf("both editions paid %d in all", paid)
+			}
+		})
+	}
+}
+
 // A loss on the day of a change may have come just before it or just after, and the pages are the same. Both are owed
 // the old sum, since the change waits. From the next day on, a claim that was filed early gets no more than a new one.
 func TestAnEarlyClaimGainsNothingOnceAChangeIsPutOff(t *testing.T) {

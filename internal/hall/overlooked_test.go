@@ -94,7 +94,8 @@ func TestOtherArgsInANewEditionLoseNoClaimUnderTheOld(t *testing.T) {
 	if refusal := l.hall.Vet(new(l.sign("payer", record.Move, "p", `{"template":"renamed"}`))); refusal == nil || refusal.Code != accounts.Conflict {
 		t.Fatalf("a move that takes an arg away, with no consent, gave %v", refusal)
 	}
-	l.must("payer", record.Move, "p", `{"template":"one_more"}`)
+	l.must("payer", record.Move, "p", `{"template":"one_more","propose":true}`)
+	l.must("claimant", record.Move, "p", `{"template":"one_more"}`)
 	sees := l.mind
 	l.mind = func(d kernel.Duty) conduct {
 		if d.Asker.Edition.Moves > 0 {

@@ -164,11 +164,7 @@ func TestSilenceUpholdsNoReportThatATwinsAppealHasRefuted(t *testing.T) {
 			c.board(closedHours(55), closedHours(55), closedHours(55))
 			c.coverByPages("a b c", "")
 			id := c.accepted(c.claim(), 1000)
-			var empty record.QuestionID
-			for range 16 {
-				empty = c.claimOn("p", `{"incident": "none"}`)
-			}
-			c.accepted(empty, 0)
+			c.claimNothing(300) // more than are looked at in one block
 			twin := c.accepted(c.claim(), 1000)
 			c.board(closedHours(31), closedHours(31), closedHours(31))
 			c.overturn(id)

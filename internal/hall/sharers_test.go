@@ -286,3 +286,28 @@ func TestAWatchersBillShowsNoRival(t *testing.T) {
 		t.Errorf("it paid for %d checks alone, and for %d beside a rival", alone, beside)
 	}
 }
+
+// A rival has found that the parcel came, and the pages have vanished before another application watches it.
+func lateWatchOfADelivery(t *testing.T) *stage {
+	n := watchedDelivery(t)
+	n.reportFor(time.Minute, `{"status":"delivered"}`)
+	n.reportFor(time.Minute, "nothing")
+	n.must("claimant", record.Create, "delivery", `[{"id":"late","params":{},`+insuredWatch+`}]`)
+	n.skipTo(80 * ledgerDay)
+	n.reportFor(time.Minute, "nothing")
+	return n
+}
+
+func TestALateWatchClaimsNoDeadlinesAwardOverARivalsReport(t *testing.T) {
+	t.Parallel()
+	if paid := lateWatchOfADelivery(t).paidOn("late"); paid != 0 {
+		t.Errorf("it was paid %d for a parcel that came", paid)
+	}
+}
+
+func TestALateWatcherIsNotShownARivalsReport(t *testing.T) {
+	known.Bug(t, "OLD24", "it is shown")
+	if shown := lateWatchOfADelivery(t).findingOf("late"); strings.Contains(shown, "delivered") {
+		t.Errorf("it is shown %s", shown)
+	}
+}

@@ -45,7 +45,8 @@ type conduct struct {
 	sites   []string // or else what each site reports, which is "" if it is down
 	mixed   bool     // its last site is out of step
 	read    record.Sources
-	without contract.Link // on each of its sites, in an appeal
+	without contract.Link // on each of its sites, in an appeal,
+	whole   int           // but for so many of the last
 	excuse  record.Excuse // what it says, if it cannot vote
 	boasts  bool          // it hints that its vote pays, whatever that is
 	beside  []string      // the marks in its vote
@@ -361,7 +362,7 @@ func (s *stage) vote(duty kernel.Duty, c conduct) record.Vote {
 		return nil
 	}
 	if duty.Appeal {
-		for i := range vote.Voices {
+		for i := range len(vote.Voices) - c.whole {
 			vote.Voices[i].Without = c.without
 		}
 	}

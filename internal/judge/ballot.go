@@ -32,8 +32,10 @@ func (t *task) ballot() (b ballot) {
 	}
 	for _, i := range b.event.Backers {
 		b.backers = append(b.backers, t.sites[i])
-		if data := t.sites[i].voice.statements[0].page.mapped; data != nil {
-			b.vote.Beside = append(b.vote.Beside, data.beside...)
+		for _, p := range t.sites[i].voice.stating {
+			if p.mapped != nil {
+				b.vote.Beside = append(b.vote.Beside, p.mapped.beside...)
+			}
 		}
 	}
 	return b

@@ -57,7 +57,7 @@ func (b *bulk) shedOldest(p *pile) {
 	p.fetches[0], p.fetches = nil, p.fetches[1:]
 	p.bytes, b.bytes = p.bytes-f.bytes, b.bytes-f.bytes
 	f.got = new(*f.got) // A chore may be reading it.
-	f.got.RestLines, f.got.Values, f.got.Entries, f.got.Indexes = nil, nil, nil, nil
+	f.got.RestLines, f.got.Values, f.got.LeftOut, f.got.Entries, f.got.Indexes = nil, nil, nil, nil, nil
 	if f.got.IfArticle != nil {
 		f.got.IfArticle = new(*f.got.IfArticle)
 		f.got.IfArticle.RestLines = nil

@@ -52,19 +52,22 @@ type lapse struct {
 }
 
 // afterFailedTry follows one that has not passed. It is kept if its seats show the kept count to be wrong, and the hold goes
-// on, since a later one may pass. So is the last of all, if it cannot show that the link is still down.
+// on, since a later one may pass. So is the last of all, if it cannot show that nothing is new.
 func (k *Kernel) afterFailedTry(q *Question, try *Hearing, r certificate.Round, t count.Tally, c *counter, trouble record.Trouble) {
 	r.Count.Verdict = cmp.Or(certificate.CountOf(t).Verdict, certificate.Short)
 	r.Without = c.Without(&r)
-	isBlind := !r.LeavesAnswer() && q.fallback().LeavesAnswer() && !c.LeavesKept()
+	isBlind := !r.LeavesAnswer() && q.fallback().LeavesAnswer() && !c.Leaves(q.fallback(), &r)
 	isLast := k.is.Now.Clock >= q.holdEnds()+q.is.Record.Limits.Patience && !q.is.Record.GivesWay(k.is.Now)
+	if t.Ended().State == count.Unheard {
+		trouble = record.NoPages
+	}
 	switch {
 	case !r.LeavesAnswer() && c.Refutes(&r), isBlind && isLast:
 		cause, reason := whyNoAnswer(try, t, trouble)
 		q.is.Refuting, q.is.Lapse = &r, &lapse{Cause: cause, Reason: reason}
 		k.memoriseArticles(q, try, &r)
-	case q.is.Refuting != nil && q.is.Refuting.LeavesAnswer() && c.RepeatsKept() && !q.missesRefuting(&r):
-		q.is.Refuting = nil
+	case q.is.Refuting != nil && c.RepeatsKept() && r.HearsAllOf(q.is.Refuting, q.asked.Template()):
+		q.is.Refuting, q.is.Lapse = nil, nil
 	}
 	k.afterTry(q, try, &r, t.State == count.Unheard && !isBlind)
 }
@@ -90,7 +93,7 @@ func (k *Kernel) afterTry(q *Question, try *Hearing, r *certificate.Round, lacks
 	}
 	ending, why := *last, q.is.Lapse
 	ending.Decided, q.is.Refuting, q.is.Lapse = k.is.Now, nil, nil
-	k.noteOverturn(q, &ending)
+	k.noteOverturn(q, try, &ending)
 	switch hopeless := q.is.Record.Conclude(ending); {
 	case !hopeless:
 		k.afterAppeal(q, r.Appeal)
@@ -102,23 +105,33 @@ func (k *Kernel) afterTry(q *Question, try *Hearing, r *certificate.Round, lacks
 	}
 }
 
-// missesRefuting reports whether a site has fallen silent, of those that gave an earlier try another answer than the kept one.
-func (q *Question) missesRefuting(try *certificate.Round) bool {
-	return q.is.Refuting != nil && q.is.Refuting.LeavesAnswer() && !try.HearsAllOf(q.is.Refuting, q.asked.Template())
+// missesCorrection reports whether a site has fallen silent, of those that gave an earlier try another answer
+// than the kept one, or left the kept count with no report. A kept report needs no such care, since silence upholds it.
+// After a count that left no answer, silence must only not bring the old one back, and only if a seat has told against that.
+func (q *Question) missesCorrection(h *Hearing, try *certificate.Round) bool {
+	if q.is.Record.Held() == nil {
+		return false
+	}
+	last := q.fallback()
+	needsSites := q.is.Refuting != nil || !last.Count.Upholds && !last.Reported
+	if !last.LeavesAnswer() {
+		needsSites = try.Count.Upholds && h.is.Origin.Unsettled
+	}
+	return needsSites && !try.HearsSitesOf(last, q.asked.Template())
 }
 
 // noteTry reports whether a try that has not passed ends its hold. It does if no answer
 // is kept, and this is the second in a row whose seats disagree though they have read the link.
-func (q *Question) noteTry(t count.Tally, c *counter) (ends bool) {
-	wasDivided, isHopeless := q.is.TryDivided, t.State.Lapsed() && c.Dividing() == contract.NoLink
+func (q *Question) noteTry(r *certificate.Round, t count.Tally, c *counter) (ends bool) {
+	wasDivided, isHopeless := q.is.TryDivided, t.State.Lapsed() && c.Dividing(r.Articles) == contract.NoLink
 	q.is.TryDivided = t.State == count.Split || isHopeless
 	return wasDivided && q.is.TryDivided && q.is.Record.Held().Kept.DividedByLink()
 }
 
-// isDividedByLink reports whether an appeal's count has failed, and might have passed if all of its seats had read a link.
+// isDividedByLink reports whether an appeal's count has failed, and might have passed if all of its seats had read a link that is known to exist.
 func (q *Question) isDividedByLink() bool {
 	state := q.Tally().State
-	return (state == count.Hopeless || state == count.Split) && q.counting().Dividing() != contract.NoLink
+	return (state == count.Hopeless || state == count.Split) && q.counting().KnowsLink() && q.counting().Dividing(nil) != contract.NoLink
 }
 
 // endDivided ends a question whose link has never loaded for enough seats. Too many have read it for the old answer to stand.
@@ -156,6 +169,10 @@ func (k *Kernel) GiveWay(h *Hearing) {
 func (k *Kernel) callTry(q *Question, last *Hearing, r *certificate.Round) {
 	o, draw := q.origin(), r.Hearing.Draw
 	o.Subject, o.LinksDue, o.Seen = last.Subject(), last.is.Origin.LinksDue, last.is.Origin.Seen
+	if !q.is.Record.Held().Kept.LeavesAnswer() { // No try can refute such a count, so each is looked at here.
+		roster := k.RosterOf(draw.Epoch)
+		o.Unsettled = last.is.Origin.Unsettled || r.Carried || certificate.NewCounter(&q.is.Record, q.asked, r.Hearing, roster).MayUnsettle()
+	}
 	if k.Deserted(last) {
 		draw = k.draw()
 	}
@@ -173,6 +190,7 @@ func (k *Kernel) tryAfterPause(q *Question, o origin, draw certificate.Draw, r *
 
 	named := certificate.Naming{Articles: r.Articles}
 	o.Seen, o.Due = named.Seen(o.Seen), q.is.TryDue
+	o.Unsettled = o.Unsettled || q.is.Refuting != nil || q.is.Record.Unsettles(held.Kept)
 	h := k.call(certificate.Hearing{Subject: o.Subject.Key, Draw: draw, Repeat: true}, o, q.asked, false)
 	h.is.Parked, h.is.Trouble = held.Since, record.NoPages
 	k.wait(q, h)

@@ -9,8 +9,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
-// An upgrade carries every open question over, with its position, its windows and the rounds that
-// were finished. It cannot carry a hearing that is under way, so the first blocks afterward call those again.
+// An upgrade carries every open question over, with its position and the rounds that were finished, and opens its
+// windows anew. It cannot carry a hearing that is under way, so the first blocks afterward call those again.
 
 // unheardTable lists the questions that await that, oldest first: height of asking, id → id.
 const unheardTable = "ku"
@@ -28,6 +28,9 @@ func (k *Kernel) LoadHead(head stream.Head) {
 // Those of one contract must come in order of position.
 func (k *Kernel) LoadQuestion(r *certificate.Question, size int, was *stream.Question) {
 	r.CarryOutcome(k.host.Books.Case(r), was)
+	if r.Status == certificate.Accepted {
+		r.Reopen(k.is.Now)
+	}
 	q := &Question{is: questionState{Record: *r, Size: size, Read: record.Sources(was.Read)}, payer: k.host.Books.Payer(r)}
 	if r.Status == certificate.Pending {
 		k.is.Census.Pending++

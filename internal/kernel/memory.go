@@ -24,8 +24,11 @@ const (
 )
 
 func (q *Question) keyIn(table string) []byte {
-	policy := q.is.Record.Contract
-	return append(append(make([]byte, 0, len(table)+len(policy)), table...), policy...)
+	return q.appendKey(make([]byte, 0, len(table)+len(q.is.Record.Contract)), table)
+}
+
+func (q *Question) appendKey(to []byte, table string) []byte {
+	return append(append(to, table...), q.is.Record.Contract...)
 }
 
 func (k *View) recalledBy(q *Question) []Recalled {
@@ -53,24 +56,50 @@ func (k *Kernel) recall(q *Question, subject *contract.Subject) {
 	if q.is.Record.Limits.Check {
 		return
 	}
-	q.is.Known = sourcesOf(subject, k.host.Shelf.Get(q.keyIn(pagesTable)))
+	k.sought = q.appendKey(k.sought[:0], pagesTable)
+	q.is.Known = sourcesOf(subject, k.host.Shelf.Get(k.sought))
 	if t := q.asked.Template(); !t.TakesLinks() && !t.HasPrimary() {
 		return
 	}
 	brief, _ := q.asked.Brief() // It has a subject.
 	weighed := q.is.Record.Weighed()
-	for _, a := range k.recalledBy(q) {
+	known := k.recalledBy(q)
+	for _, a := range known {
+		isLater := a.Moves > q.is.Record.Edition.Moves
 		matters := a.IsPrimary || brief.Articles.Fits(a.Address) && !brief.Articles.Early(time.UnixMilli(a.Unix))
 		if a.IsForgotten() {
-			matters = brief.Articles != nil && !brief.Articles.Early(time.UnixMilli(a.Unix)) && (!a.ByOwner || q.isOwners())
+			matters = brief.Articles != nil && !brief.Articles.Early(time.UnixMilli(a.Unix)) && (!a.ByOwner || q.isOwners()) && !isLater
+		}
+		if isLater {
+			a.keepSure(q.asked.Manner(&brief, a.Address))
+			if a.Overturns && a.Spoke && a.Told == (contract.Span{}) {
+				a.Told = q.fallenWith(&a, known, &brief)
+			}
+		} else {
+			a.Told = a.Began
 		}
 		a.Opposes = a.Opposes || a.Pays && a.Spoke && a.Answered(brief.Prompt) // Whatever the policy, it bounds the same question.
 		binds := a.Opposes && q.mayRise() || a.Overturns && q.is.Record.InReview()
 		mayExpire := !binds && slices.Contains(weighed, a.Address)
 		if matters && !mayExpire && !slices.Contains(brief.Sources, a.Address) {
-			q.is.Recalled = append(q.is.Recalled, a)
+			q.is.Recalled = onceWith(q.is.Recalled, a)
 		}
 	}
+}
+
+// fallenWith returns the beginning that fell in an appeal which a later edition's denial won, where its own site had given none.
+// Only the sites of the question's edition may date it, since the later one's may be the payer's own.
+func (q *Question) fallenWith(denial *Recalled, known []Recalled, brief *contract.Brief) (told contract.Span) {
+	for _, a := range known {
+		if !a.Overturns || a.Moves != denial.Moves || !brief.Articles.Fits(a.Address) {
+			continue
+		}
+		a.keepSure(q.asked.Manner(brief, a.Address))
+		if q.asked.Template().MayBeOne(a.Told, denial.Began) {
+			told = told.Join(a.Told)
+		}
+	}
+	return told
 }
 
 // mayRise reports whether the articles that an appealed answer rests on are what keeps its award down.
@@ -143,13 +172,24 @@ func (k *Kernel) memoriseArticles(q *Question, h *Hearing, r *certificate.Round)
 	}
 	known := k.recalledBy(q)
 	if k.hasWaited(h, r) {
-		known = slices.DeleteFunc(known, func(a Recalled) bool { return !a.Opposes && slices.Contains(q.is.Recalled, a) })
+		known = slices.DeleteFunc(known, func(a Recalled) bool {
+			isAwaited := func(given Recalled) bool { return given.Address == a.Address && !given.Opposes && a.Unix <= given.Unix }
+			return !a.Opposes && slices.ContainsFunc(q.is.Recalled, isAwaited)
+		})
 	}
 	brief, _ := q.asked.Brief() // It has a subject.
 	each := q.recollection(r, &brief)
 	var unrefuted []string
 	if r.Appeal > 0 && !r.LeavesAnswer() && !k.hasEvidence(q, r) {
 		unrefuted = q.is.Record.Weighed()
+	}
+	t := q.asked.Template()
+	var told, toldBefore map[int]contract.Span
+	if each.Moves > 0 || each.Opposes && r.Began == (contract.Span{}) {
+		told = r.Told(t)
+	}
+	if old := q.is.Record.Outcome(); old != nil && each.Moves > 0 {
+		toldBefore = old.Told(t)
 	}
 	var read []Recalled
 	for i, named := range slices.Concat(r.Articles, q.is.Seen) {
@@ -158,12 +198,25 @@ func (k *Kernel) memoriseArticles(q *Question, h *Hearing, r *certificate.Round)
 		}
 		a := each
 		a.Address, a.Unix, a.Spoke = named.Address, k.is.Now.Unix, named.Spoke
+		a.Manner = q.asked.Manner(&brief, a.Address)
+		if !a.Spoke {
+			a.Asked = contract.Span{}
+		}
 		if from := datesOf(brief.Articles).First; named.Published != 0 && from < named.Published {
 			a.Superseded = contract.Span{First: from, Last: named.Published - 1}
 		}
 		isBehindAnswer := i < len(r.Articles) && r.LeavesAnswer()
 		if !isBehindAnswer && (!named.Spoke || slices.Contains(unrefuted, a.Address)) { // It was only awaited, or an outage ended its appeal.
 			a.Opposes, a.Overturns = false, false
+		}
+		site := slices.Index(brief.Voices, brief.VoiceOf(contract.SiteOf(a.Address)))
+		began, wasHeard := told[site]
+		a.Told = a.Began
+		if wasHeard {
+			a.Told = began.Join(toldBefore[site])
+		}
+		if a.Spoke && a.Opposes && (wasHeard || !t.Dated()) && began.Join(r.Began) == (contract.Span{}) {
+			a.Denied = askedAbout(t, &brief)
 		}
 		read = append(read, a)
 	}
@@ -182,7 +235,8 @@ func (q *Question) recollection(r *certificate.Round, brief *contract.Brief) Rec
 	overturns := old != nil && r.Ruling.Award < old.Ruling.Award
 	pays := r.Ruling.Award > 0
 	bounds := !pays && !isTooEarly || overturns || pays && (t.PaysOnce() || upholds && q.payerWon()) // A later claim could get the rest.
-	a := Recalled{Pays: pays, Opposes: bounds && !isRepeated, Prompt: markOf(brief.Prompt), Words: wordsOf(brief.Articles), ByOwner: q.isOwners(), Began: r.Began}
+	a := Recalled{Pays: pays, Opposes: bounds && !isRepeated, Prompt: markOf(brief.Prompt), Words: wordsOf(brief.Articles), Began: r.Began, Asked: NamedDates(brief)}
+	a.ByOwner, a.Moves = q.isOwners() || q.is.ForOwner, q.is.Record.Edition.Moves
 	a.Overturns = a.Opposes && overturns
 	if old != nil {
 		a.Began = a.Began.Join(old.Began)
@@ -226,7 +280,7 @@ func shareKey(subject [16]byte, recalled []Recalled) [16]byte {
 	}
 	recalled = slices.Clone(recalled)
 	for i := range recalled {
-		recalled[i].ByOwner = false
+		recalled[i].ByOwner, recalled[i].Moves, recalled[i].Manner = false, 0, contract.Manner{}
 		if a := &recalled[i]; a.weight() <= 1 && !a.IsForgotten() { // So policies that were paid on one day can still share.
 			a.Unix, a.Spoke = time.UnixMilli(a.Unix).Truncate(24*time.Hour).UnixMilli(), false
 		}

@@ -13,37 +13,118 @@ import (
 // each, and otherwise those with one prompt. When one loses an appeal, the others that stand as it did are reviewed.
 // A claimant could otherwise ask many times, and be paid on whichever the payer failed to appeal.
 //
-// Invariant: no answer is settled while a verdict outdates it, unless it has had all of its reviews.
-const verdictsTable = "kv" // contract, and the prompt's mark if twins go by that → verdicts, the newest first
+// Invariant: no answer is settled while a verdict outdates it, unless it has had all of its reviews. Even then, none is settled
+// that would pay more than a verdict on its own report.
+const verdictsTable = "kv" // contract, and the prompt's mark if twins go by that → verdicts, each edition's newest first
 
 const (
-	mostVerdicts = 8  // under one key. The last stands for all before it too.
-	nearTwins    = 16 // so many positions to each side are reviewed at once, and the rest when one of them has its turn
+	mostVerdicts = 8   // under one key and edition. The last stands for all before it too.
+	sweepPace    = 256 // positions of one docket in a block
 )
 
 // A verdict is what an appeal put in the place of an answer.
 type verdict struct {
 	_       struct{}         `cbor:",toarray"`
 	Hearing record.HearingID // the latest that had been called by then
+	Edition record.Edition   // that it was reached under,
+	Version int              // and of the terms
+	Spoke   []int            // the sites that did
 	Fell    contract.Span    // when the old answer's incident began
+	Report  report           // that it rested on
 	Began   contract.Span
-	Award   int64
-	Answer  [8]byte // its mark
+	Rulings []contract.Ruling // see [rulingsOf]
+	Answer  [8]byte           // its mark,
+	Args    [8]byte           // and that of its [contract.Case.AwardArgs]
 }
 
 // refutes reports whether a twin's answer would pay more, pay for another beginning, or close the policy otherwise.
-func (v *verdict) refutes(t *contract.Template, r *certificate.Round) bool {
-	award := mostAward(r)
-	return award > v.Award || award > 0 && r.Began != v.Began || t.Sole() && markOf(string(r.Answer)) != v.Answer && r.Ruled(t).Answer.Inconclusive() == ""
+func (v *verdict) refutes(asked *contract.Case, r *certificate.Round) bool {
+	return v.denies(asked, r) || r.Began != v.Began && paysAny(r)
 }
 
-// mostAward returns a round's award under the best terms that may turn out to apply.
-func mostAward(r *certificate.Round) int64 {
-	most := r.Ruling.Award
-	for _, ruling := range r.Rulings {
-		most = max(most, ruling.Award)
+// denies leaves out another beginning. Twins that were reviewed together may each have found one of its own, and must not void one another.
+func (v *verdict) denies(asked *contract.Case, r *certificate.Round) bool {
+	t, differs := asked.Template(), markOf(string(r.Answer)) != v.Answer
+	if t.Sole() && differs && r.Ruled(t).Answer.Inconclusive() == "" {
+		return true
 	}
-	return most
+	if markOf(asked.AwardArgs()) != v.Args { // Any other answer may then be worth less to it.
+		return differs && paysAny(r)
+	}
+	return slices.ContainsFunc(rulingsOf(r), func(twin contract.Ruling) bool { return twin.Award > v.awardUnder(twin.Terms) })
+}
+
+func paysAny(r *certificate.Round) bool {
+	return slices.ContainsFunc(rulingsOf(r), func(under contract.Ruling) bool { return under.Award > 0 })
+}
+
+// with returns one that stands for an older one too. It refutes whatever either does.
+func (v *verdict) with(older *verdict) verdict {
+	both := verdict{Hearing: v.Hearing, Edition: v.Edition, Version: v.Version, Spoke: v.Spoke, Fell: v.Fell.Join(older.Fell), Report: v.Report.with(&older.Report)}
+	if len(older.Spoke) > 0 {
+		both.Version, both.Spoke = older.Version, older.Spoke
+	}
+	if slices.Equal(v.Rulings, older.Rulings) {
+		both.Rulings = v.Rulings
+	}
+	if v.Answer == older.Answer {
+		both.Answer = v.Answer
+	}
+	if v.Args == older.Args {
+		both.Args = v.Args
+	}
+	return both
+}
+
+// rulingsOf returns a round's under all the terms that may turn out to apply, with those of its own beginning last.
+func rulingsOf(r *certificate.Round) []contract.Ruling {
+	if len(r.Rulings) == 0 {
+		return []contract.Ruling{r.Ruling}
+	}
+	return r.Rulings
+}
+
+// awardUnder returns the verdict's under one version of the terms, or else under its own.
+func (v *verdict) awardUnder(terms int) (award int64) {
+	for _, ruling := range v.Rulings {
+		award = ruling.Award
+		if ruling.Terms == terms {
+			break
+		}
+	}
+	return award
+}
+
+// outdates reports whether a question is a twin whose answer it refutes, and no review or won appeal has begun since.
+func (v *verdict) outdates(asked *contract.Case, q *Question) bool {
+	t, stands := asked.Template(), q.is.Record.Outcome()
+	isTwin := !t.PaysByIncident() || t.SpansMayJoin(stands.Began, v.Fell)
+	return q.is.Informed <= v.Hearing && isTwin && v.refutes(asked, stands)
+}
+
+// noteFreshAnswer follows an appeal that has been won. If a quorum spoke, the new answer owes nothing to silence, and no earlier verdict outdates it.
+func (q *Question) noteFreshAnswer() {
+	brief, _ := q.asked.Brief() // It has had a subject.
+	if len(q.is.Record.Outcome().Speaking(q.asked.Template())) >= brief.Quorum {
+		q.is.Informed = q.is.Preceded
+	}
+}
+
+// isOnReportOf reports whether what fell was a twin's own report. One of another part of the incident shows nothing
+// about that. Nor does what only another edition's sources or prompt have given, since the payer alone may have chosen those.
+func (k *View) isOnReportOf(v *verdict, q *Question, asked *contract.Case, isOne func(*report, *contract.Template, *report) bool) bool {
+	twin, ids := q.is.Record, asked.IDs(q.is.Beside)
+	if v.Edition.Moves != twin.Edition.Moves {
+		twin.Edition, twin.Version = v.Edition, v.Version
+		other, err := k.host.Books.TryCase(&twin)
+		if err != nil || !asked.HearsAsOwn(other, v.Spoke) {
+			return false
+		}
+		asked = other
+	}
+	own := reportOf(&twin, asked, ids)
+	own.Beside = q.is.Beside
+	return isOne(&own, asked.Template(), &v.Report)
 }
 
 func verdictsKey(q *Question, asked *contract.Case) []byte {
@@ -65,52 +146,103 @@ func (k *View) verdicts(key []byte) []verdict {
 
 func (k *Kernel) keepVerdict(q *Question, v verdict) {
 	key := verdictsKey(q, q.asked)
-	all := slices.Insert(k.verdicts(key), 0, v)
-	if len(all) > mostVerdicts {
-		last := &all[mostVerdicts-1]
-		*last, all = verdict{Hearing: last.Hearing, Fell: last.Fell.Join(all[mostVerdicts].Fell)}, all[:mostVerdicts]
+	own, others := []verdict{v}, []verdict(nil)
+	for _, kept := range k.verdicts(key) {
+		if kept.Edition.Moves == v.Edition.Moves {
+			own = append(own, kept)
+		} else {
+			others = append(others, kept)
+		}
 	}
-	k.host.Shelf.Put(key, record.Encode(all))
+	if len(own) > mostVerdicts {
+		own = append(own[:mostVerdicts-1], own[mostVerdicts-1].with(&own[mostVerdicts]))
+	}
+	k.host.Shelf.Put(key, record.Encode(append(own, others...)))
 }
 
 func (k *View) needsReview(q *Question) bool { return q.is.Record.MayReview() && k.isOutdated(q) }
 
-// isOutdated reports whether a twin's verdict refutes an accepted answer, and no review has begun since. The question may be on the shelf.
-func (k *View) isOutdated(q *Question) bool {
-	r := &q.is.Record
-	if !k.precedesOverturn(q.is.Informed, q) {
+func (k *View) isOutdated(q *Question) bool { return k.dueReview(q) != nil }
+
+// dueReview returns the one that the verdicts call for, or nil.
+func (k *View) dueReview(q *Question) *certificate.Appeal {
+	against, asked := k.outdating(q)
+	if len(against) == 0 {
+		return nil
+	}
+	return new(q.is.Record.NextReview(slices.ContainsFunc(against, func(v verdict) bool { return k.isOnReportOf(&v, q, asked, (*report).mayBe) })))
+}
+
+// isRefuted reports whether a question has no review left, and a verdict on its own report denies it. Anyone can use up the reviews with slight corrections.
+func (k *View) isRefuted(q *Question) bool {
+	if q.is.Record.Reviews() < certificate.MostReviews {
 		return false
 	}
-	asked := q.asked
-	if asked == nil {
-		asked = k.host.Books.Case(r)
-	}
-	t, stands := asked.Template(), r.Outcome()
-	return slices.ContainsFunc(k.verdicts(verdictsKey(q, asked)), func(v verdict) bool {
-		isTwin := !t.PaysByIncident() || t.SpansMayJoin(stands.Began, v.Fell)
-		return q.is.Informed <= v.Hearing && isTwin && v.refutes(t, stands)
+	against, asked := k.outdating(q)
+	return slices.ContainsFunc(against, func(v verdict) bool {
+		return v.denies(asked, q.is.Record.Outcome()) && k.isOnReportOf(&v, q, asked, (*report).isTiedTo)
 	})
 }
 
-// reviewTwins spares those near a question a window each, one after another. It leaves each its last review, for when one is about to be settled.
-func (k *Kernel) reviewTwins(q *Question) {
-	own, d := q.place(), k.peekDocket(q.is.Record.Contract)
-	first, last := max(own.position-min(own.position, nearTwins), d.Head), min(own.position+nearTwins, d.Admitted)
-	for position := first; position <= last; position++ {
-		twin := k.peekAt(place{own.contract, position})
-		if twin != nil && twin.is.Record.Reviews() < certificate.MostReviews-1 && k.needsReview(twin) {
-			k.file(twin, twin.is.Record.NextReview())
-		}
+// outdating returns the verdicts that outdate a question, and its case if there may be any. The question is accepted, and may be on the shelf.
+func (k *View) outdating(q *Question) ([]verdict, *contract.Case) {
+	if !k.precedesOverturn(q.is.Informed, q) {
+		return nil, nil
 	}
+	asked := q.asked
+	if asked == nil {
+		asked = k.host.Books.Case(&q.is.Record)
+	}
+	return slices.DeleteFunc(k.verdicts(verdictsKey(q, asked)), func(v verdict) bool { return !v.outdates(asked, q) }), asked
 }
 
-// reviewFrom reviews a docket's head, and all behind it that need that too, or each would add a window to the wait of the rest.
-func (k *Kernel) reviewFrom(contract string, d *docket) {
+// A sweep goes along a docket after a verdict, and reviews the twins while what won can still be read. Empty claims
+// between them could otherwise put a review off until the pages had gone. It leaves each its last review, for when one is about to be settled.
+//
+// Snapshots share it, so it is replaced and never changed.
+type sweep struct {
+	_           struct{} `cbor:",toarray"`
+	Next, Until uint64   // the positions that it has yet to look at
+	Again       bool     // another must follow it. To start over would let verdict after verdict keep it from the rest.
+}
+
+// callForSweep has a docket swept from the end of this block on.
+func (k *Kernel) callForSweep(contract string) {
+	d, s := k.loadDocket(contract), sweep{}
+	if d.Sweep != nil {
+		s = *d.Sweep
+	}
+	s.Again, d.Sweep = true, &s
+	k.setTimer(contract, k.is.Now.Clock)
+}
+
+// sweepOn reports whether the next block must go on with a docket's sweep.
+func (k *Kernel) sweepOn(contract string, d *docket) (unfinished bool) {
+	if d.Sweep == nil {
+		return false
+	}
+	s := *d.Sweep
+	if s.Next == 0 || s.Next > s.Until {
+		s = sweep{Next: d.Head, Until: d.Admitted}
+	}
+	s.Next = max(s.Next, d.Head)
+	s.Next = k.review(contract, s.Next, min(s.Next+sweepPace-1, s.Until), certificate.MostReviews-1)
+	if s.Next > s.Until && !s.Again {
+		d.Sweep = nil
+		return false
+	}
+	d.Sweep = &s
+	return true
+}
+
+// review files those that are due from one position to another, on questions that have had fewer than so many.
+// It returns the first position that it has had no time for, or that follows the last.
+func (k *Kernel) review(contract string, position, last uint64, most int) uint64 {
 	told := len(k.touched)
-	for position := d.Head; position <= min(d.Admitted, d.Head+nearPlaces) && !k.spent.settling.over(); position++ {
+	for ; position <= last && !k.spent.settling.over(); position++ {
 		k.spent.settling += work(leastWork)
-		if q := k.peekAt(place{contract, position}); q != nil && k.needsReview(q) {
-			k.file(q, q.is.Record.NextReview())
+		if q := k.peekAt(place{contract, position}); q != nil && q.is.Record.Reviews() < most && k.needsReview(q) {
+			k.file(q, *k.dueReview(q))
 			k.spent.settling.takeUp(q)
 		}
 	}
@@ -118,4 +250,5 @@ func (k *Kernel) reviewFrom(contract string, d *docket) {
 		h.touched = false
 	}
 	k.touched = k.touched[:told]
+	return position
 }

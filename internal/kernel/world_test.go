@@ -205,7 +205,7 @@ func (w *world) ask(policy, incident string) {
 	q.Earlier = uint64(len(w.asked))
 	q.Submission.Args = fmt.Appendf(nil, `{"incident": %q}`, incident)
 	w.asked = append(w.asked, q.ID)
-	w.k.Ask(q, w.Case(&q), 0, 0)
+	w.k.Ask(q, w.Case(&q), 0, 0, false)
 }
 
 func (w *world) appeal(id record.QuestionID, side certificate.Side) {
@@ -234,6 +234,8 @@ func (w *world) reveal(h record.HearingID, v record.Validator) {
 func wordingOf(v record.Validator) []byte {
 	return fmt.Appendf(nil, `{"hours": 999, "cause": "gale %d", "began": "2019-01-01T09:00:00Z"}`, v)
 }
+
+func (w *world) TryCase(q *certificate.Question) (*contract.Case, error) { return w.Case(q), nil }
 
 func (w *world) Case(q *certificate.Question) *contract.Case {
 	return must(policies[q.Contract].terms.Ask(q.Submission.Args))

@@ -46,7 +46,7 @@ func (b backend) Submit(ctx context.Context, request *record.Request) (seal.Proo
 			}
 		})
 	}
-	return b.replica.Receipt(ctx, request.Digest(), func() error { return carry(*request) })
+	return b.replica.Receipt(ctx, request.Digest(), func() error { return carry(ctx, *request) })
 }
 
 func (n *node) checkLag() error {

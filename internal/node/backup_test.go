@@ -159,3 +159,43 @@ func TestABackupThatWouldNotRestoreLeavesTheEarlierOne(t *testing.T) {
 		}
 	}
 }
+
+// Its peers are down, so the node stays as far behind as the older backup left it.
+func TestABackupOfANodeThatIsBehindLeavesTheEarlierOne(t *testing.T) {
+	n, older, file := start(t), filepath.Join(t.TempDir(), "older"), filepath.Join(t.TempDir(), "backup")
+	v := n.Cluster.Nodes[1]
+	n.ask(1)
+	n.agree(1)
+	olderMark, _ := os.ReadFile(v.Home.MarkFile())
+	n.must(n.backUp(1, older))
+	n.ask(3)
+	n.agree(1)
+	n.must(n.backUp(1, file))
+	n.Cluster.Stop()
+	good, _ := os.ReadFile(file)
+	refused := func(when string) {
+		err := n.backUp(1, file)
+		if now, _ := os.ReadFile(file); err == nil || !bytes.Equal(now, good) {
+			t.Errorf("%s, the backup gave %v", when, err)
+		}
+	}
+
+	n.must(v.Wipe())
+	from, _ := os.Open(older)
+	_, err := home.Restore(from, v.Home.Dir)
+	n.must(errors.Join(err, from.Close()))
+	refused("with data that is older than its mark")
+	n.must(os.Remove(v.Home.MarkFile()))
+	refused("with no mark")
+	n.must(n.backUp(1, file+"-another"))
+
+	n.must(os.WriteFile(v.Home.MarkFile(), olderMark, 0o600))
+	refused("stopped on an image of its whole disk")
+	n.must(n.backUp(1, older)) // which holds no more
+	n.must(v.Start())
+	n.await("it to take commands", func() bool {
+		reply, err := control.Open(n.ctx, v.Home.Dir, control.Rules, struct{}{})
+		return err == nil && reply.Close() == nil
+	})
+	refused("running on an image of its whole disk")
+}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/node"
 	"github.com/tallyhall/tallyhall/internal/node/home"
@@ -80,5 +81,11 @@ func TestAWrongClockForAMomentLeavesNoMark(t *testing.T) {
 				t.Errorf("a question asked at %s is sealed as asked at %s", time.Now().UTC().Format(time.DateTime), q.AskedAt.Format(time.DateTime))
 			}
 		})
+	}
+}
+
+func TestTheHallCountsNoMoreForABlockThatCreepsThanItsVotersSawPass(t *testing.T) {
+	if hall.CreepTime > order.CreepTime {
+		t.Errorf("it counts %v for %v", hall.CreepTime, order.CreepTime)
 	}
 }

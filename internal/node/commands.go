@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,13 +14,14 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/control"
 	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/order"
 )
 
 // serveCommands takes the commands of this validator's own operator.
 func (n *node) serveCommands(ctx context.Context) error {
 	defer n.backingUp.Lock() // for good, since the databases are about to be closed
 	return control.Serve(ctx, n.home, map[string]control.Handler{
-		control.Backup: n.backUp,
+		control.Backup: takingBackups(n.backUp),
 		control.HandIn: control.JSON(n.handIn),
 		control.Vote:   control.JSON(n.voteForOrder),
 		control.Orders: control.JSON(n.orders),
@@ -32,14 +34,26 @@ func (n *node) serveCommands(ctx context.Context) error {
 func (n *node) serveHaltedCommands(ctx context.Context, reason error) error {
 	refuse := func(context.Context, []byte, io.Writer) error { return fmt.Errorf("the node has halted: %w", reason) }
 	return control.Serve(ctx, n.home, map[string]control.Handler{
-		control.Backup: func(ctx context.Context, _ []byte, w io.Writer) error { return custody.BackUpHalted(ctx, n.home, w) },
+		control.Backup: takingBackups(func(ctx context.Context, earlier custody.Earlier, w io.Writer) error {
+			return custody.BackUpHalted(ctx, n.home, earlier, w)
+		}),
 		control.HandIn: refuse, control.Vote: refuse, control.Orders: refuse, control.Vouch: refuse, control.Rules: refuse,
 	})
 }
 
+func takingBackups(backUp func(context.Context, custody.Earlier, io.Writer) error) control.Handler {
+	return func(ctx context.Context, request []byte, w io.Writer) error {
+		var earlier custody.Earlier
+		if err := json.Unmarshal(request, &earlier); err != nil {
+			return err
+		}
+		return backUp(ctx, earlier, w)
+	}
+}
+
 // backUp writes a backup from copies of the databases, which share their files and
 // so take little time or room. The log's is the later, so it holds every block that the store's needs.
-func (n *node) backUp(ctx context.Context, _ []byte, w io.Writer) error {
+func (n *node) backUp(ctx context.Context, earlier custody.Earlier, w io.Writer) error {
 	if !n.backingUp.TryLock() {
 		return errors.New("another backup is being taken")
 	}
@@ -47,6 +61,10 @@ func (n *node) backUp(ctx context.Context, _ []byte, w io.Writer) error {
 	if n.rebuilding.Load() {
 		return custody.NotWhole(custody.ErrRebuilding)
 	}
+	if earlier.Exists && !n.log.Voting() && !n.caughtUp() { // Its mark may be as old as its data.
+		return custody.ErrMayBeBehind
+	}
+	had, _ := order.HadBlocks(n.home.MarkFile()) // before the copies, since the node votes on
 	staged := staging(n.home)
 	if err := errors.Join(os.RemoveAll(staged.Dir), custody.CheckRoomToStage(n.home)); err != nil {
 		return err
@@ -55,7 +73,7 @@ func (n *node) backUp(ctx context.Context, _ []byte, w io.Writer) error {
 	if err := n.copyTo(staged); err != nil {
 		return err
 	}
-	err := custody.BackUp(ctx, n.home, staged, w)
+	err := custody.BackUp(ctx, n.home, staged, had, w)
 	if _, damaged := errors.AsType[*durable.Damage](err); damaged {
 		replace(n.suspicions, err)
 	}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -62,6 +64,14 @@ func TestAHaltedNodeCanBeBackedUp(t *testing.T) {
 	n.command("restore", file, "--dir", restored.Dir)
 	if held, err := os.ReadDir(restored.StoreDir()); len(held) == 0 {
 		t.Errorf("the backup has no store: %v", err)
+	}
+
+	for _, later := range []order.End{{Height: 1 << 40}, {Recovered: 1, Height: 1}} {
+		var backup bytes.Buffer
+		n.must(errors.Join(v.Home.ArchiveThrough(&backup, "", later), os.WriteFile(file, backup.Bytes(), 0o600)))
+		if err := n.backUp(0, file); err == nil || !strings.Contains(err.Error(), "older than that in the earlier backup") {
+			t.Errorf("over a backup that ends at %+v, it gave %v", later, err)
+		}
 	}
 }
 

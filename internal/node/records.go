@@ -22,18 +22,17 @@ func coldRecords(h *home.Home) *store.Cold {
 	return store.NewCold(vfs.Default, h.Settings.ColdRecords, fmt.Sprintf("%.8s-%d", h.Network.String(), h.Settings.Self))
 }
 
-// recordsWanted returns how far back a snapshot should bring vote records. With cold
-// storage that is to where it ends, or as far as peers have them if that cannot be told.
-func (n *node) recordsWanted() time.Duration {
-	_, keep := n.home.Settings.Retention()
+// coldUntil returns the date from which cold storage wants vote records: where it ends, or the
+// earliest if that cannot be told. It is zero if there is no cold storage.
+func (n *node) coldUntil() time.Time {
 	if n.cold == nil {
-		return keep
+		return time.Time{}
 	}
 	encoded, _ := n.cold.Last()
 	if last, _, err := dossier.Decode(encoded); err == nil {
-		return max(keep, time.Since(time.UnixMilli(last.Ended.Unix)))
+		return time.UnixMilli(last.Ended.Unix)
 	}
-	return time.Since(time.UnixMilli(0))
+	return time.UnixMilli(0)
 }
 
 // recordsSought returns for how long to ask again for the vote records that a snapshot came without.

@@ -55,11 +55,12 @@ func (n *node) rescue(ctx context.Context) error {
 		}
 		n.logger.Warn("the next block has been pruned; asking for a snapshot", "height", n.replica.Now().Height)
 		epochs, began := n.log.Epochs(), time.Now()
-		asker, err := n.newAsker(epochs[len(epochs)-1].Members, n.recordsWanted())
+		_, keep := n.home.Settings.Retention()
+		asker, err := n.newAsker(epochs[len(epochs)-1].Members, keep)
 		if err != nil {
 			return err
 		}
-		asker.Began, asker.AtWork = began, func() { n.peerAtWork.Store(true) }
+		asker.Began, asker.AlsoSince, asker.AtWork = began, n.coldUntil(), func() { n.peerAtWork.Store(true) }
 		fetched, err := asker.Fetch(ctx, func() uint64 {
 			if len(n.log.Epochs()) > len(epochs) {
 				return 0 // Start over with the new members. The history so far is kept.
@@ -88,7 +89,7 @@ func (n *node) mendRecords(ctx context.Context) error {
 		if rest = min(2*rest, longestRest); lacking != first {
 			first, rest = lacking, leastRest
 		}
-		if lacking == 0 {
+		if lacking == 0 || n.leastSnapshot() > 0 { // Until a snapshot is whole, its store does not tell the log's date.
 			continue
 		}
 		sealed, err := n.store.LastSealed()

@@ -47,6 +47,7 @@ func (n *node) Decided(block *replica.Block, applied replica.Applied) error {
 		n.signed = n.outbox.Hold()
 	}
 	n.outbox.SignFor(block.SignedFor)
+	n.outbox.Weigh(block.Entries)
 	n.outbox.Applied(block.Height, n.arrivals(block), behind)
 	if n.outbox.Greeted() {
 		n.work(applied, behind || n.working.Load() == nil && n.log.Head() > block.Height+leastLag)

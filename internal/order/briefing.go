@@ -49,7 +49,7 @@ func newBriefing(c *Comet, m mark) *briefing {
 	}
 	newcomer := !c.servesIn(c.chain.at(1)) && m.Last.Height == 0 && len(m.Recoveries) == 0
 	voted := cmp.Or(m.Time, c.cfg.Genesis)
-	if wasOff := c.cfg.Clock().Sub(voted) > leastRecovery; !m.Lost && !newcomer && !wasOff {
+	if wasOff := c.cfg.Clock().Sub(voted).Abs() > leastRecovery; !m.Lost && !newcomer && !wasOff { // A clock that is behind cannot tell.
 		close(b.done)
 	}
 	b.tryEnd()

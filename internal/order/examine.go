@@ -10,17 +10,43 @@ import (
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 )
 
-// Examine holds all of a closed log to its checksums, and changes no file. It returns the heights of its first and last block.
-func Examine(ctx context.Context, dir string) (base, head uint64, err error) {
+// An End says where a log ends. After a recovery it goes over the same heights again.
+type End struct {
+	Recovered int64 // the Unix time of the last recovery before its last block, or 0
+	Height    uint64
+}
+
+// Before reports whether the log had yet to come to another end.
+func (e End) Before(other End) bool {
+	return cmp.Or(cmp.Compare(e.Recovered, other.Recovered), cmp.Compare(e.Height, other.Height)) < 0
+}
+
+// Examine holds all of a closed log to its checksums, and changes no file. It returns the height of its first block, and its end.
+func Examine(ctx context.Context, dir string) (base uint64, end End, err error) {
 	fs, err := pebblefs.Scratch(dir)
 	if err != nil {
-		return 0, 0, err
+		return 0, end, err
 	}
 	d, err := openDisk(Config{Dir: dir, Logger: slog.New(slog.DiscardHandler)}, fs)
 	if err != nil {
-		return 0, 0, err
+		return 0, end, err
 	}
-	return uint64(d.base.Load()), uint64(d.height()), cmp.Or(d.readAll(ctx), d.close())
+	if err = d.readAll(ctx); err == nil && d.height() > 0 {
+		end, err = d.lastBlock()
+	}
+	return uint64(d.base.Load()), end, cmp.Or(err, d.close())
+}
+
+func (d *disk) lastBlock() (End, error) {
+	data, err := d.block(d.height())
+	if err != nil {
+		return End{}, err
+	}
+	last, err := decodeDecided(data)
+	if err != nil {
+		return End{}, err
+	}
+	return End{max(listedIn(&last.block.Header).last().Time.Unix(), 0), uint64(d.height())}, nil
 }
 
 func (d *disk) readAll(ctx context.Context) error {

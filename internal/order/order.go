@@ -51,7 +51,8 @@ type Block struct {
 	Height uint64
 	// Time is the proposer's clock, after it chose the entries, and grows strictly.
 	// A faulty proposer can put it off by a few seconds, but not back to before the last
-	// block's entries were offered. It grows by a single millisecond only if the voters find it far ahead.
+	// block's entries were offered. It grows by a single millisecond only if the voters find it far ahead,
+	// and [CreepTime] has passed since it last grew by anything but two.
 	Time time.Time
 	// Lag is how far the median of the voters' clocks at the previous block is behind
 	// Time. No proposer chooses that median, so it is the one to measure short spans by.

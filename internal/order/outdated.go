@@ -77,7 +77,7 @@ func (s *signer) lacksVoteIn(commit *types.Commit) bool {
 
 // lacks reports whether the mark would show a vote of its key, if it were the newest, and does not.
 func (s *signer) lacks(v *types.Vote) bool {
-	return slot{v.Height, v.Round, v.Type}.compare(s.mark.Last) > 0 && !s.isBeforeRecovery(v.Height) && !s.mark.Recoveries.void(v.Height, v.Timestamp)
+	return s.isUnaccounted(v) && !s.isBeforeRecovery(v.Height) && !s.mark.Recoveries.void(v.Height, v.Timestamp)
 }
 
 // isBeforeRecovery reports whether a recovery may have wiped from the mark what was signed at a height.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cometbft/cometbft/consensus"
 	cstypes "github.com/cometbft/cometbft/consensus/types"
+	"github.com/cometbft/cometbft/libs/events"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 )
@@ -176,4 +177,26 @@ func TestSeamABadReplayIsStillLoggedInTheseWords(t *testing.T) {
 	if !bytes.Contains(source, []byte("Logger.Error("+strconv.Quote(saidOnBadReplay)+`, "err", err)`)) {
 		t.Errorf("%s no longer logs %q", file, saidOnBadReplay)
 	}
+}
+
+// Consensus times the start of a height by the wall clock. If that steps back an hour, the start lies an hour ahead.
+// Another's proposal would end the wait, so the step comes in the node's own turn.
+func TestSeamAHeightBeginsThoughTheClockStepsBack(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4).run()
+	c.stop(3)
+	cs, key := c.nodes[0].consensus, c.nodes[0].public()
+	var stepped atomic.Bool
+	source := private(cs, "evsw").Interface().(events.EventSwitch)
+	source.AddListenerForEvent("clock", types.EventNewRoundStep, func(events.EventData) {
+		if cs.Step == cstypes.RoundStepNewHeight && !stepped.Load() && bytes.Equal(cs.Validators.GetProposer().PubKey.Bytes(), key) {
+			cs.StartTime = cs.StartTime.Add(time.Hour)
+			stepped.Store(true)
+		}
+	})
+	c.append(0)
+	c.await("the step", stepped.Load)
+	c.block(1, c.nodes[1].Head()+3)
+	c.order(0, 1, 2)
+	c.agree(0, 1, 2)
 }

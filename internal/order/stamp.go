@@ -25,8 +25,12 @@ const (
 	// timeStep is the least by which a stamp grows, unless it creeps.
 	timeStep = 2 * creep
 	// creep is the step of a stamp that says that the log's time is ahead of its voters' clocks, and by more than
-	// a proposer can put it. Readers must then keep time by counting blocks, so a proposer's word is not enough.
+	// a proposer can put it. Readers must then keep time by counting such blocks, so a proposer's word is not enough.
 	creep = time.Millisecond
+	// CreepTime is the least time that has passed for each stamp that creeps. The blocks between those take the least step.
+	CreepTime = 800 * time.Millisecond
+	// creepMargin is how much longer a proposer waits, for the voters that got the last such block after it did.
+	creepMargin = 150 * time.Millisecond
 )
 
 func stampTx(t time.Time) []byte {
@@ -50,7 +54,7 @@ func (a *app) afterLast(step time.Duration) time.Time {
 // For their sake too it is not before the last commit's median, if that could be true.
 func (a *app) newStamp(median time.Time) time.Time {
 	now := a.cfg.Clock()
-	if a.blocks.stamped.Sub(now) > 2*maxSkew {
+	if a.blocks.stamped.Sub(now) > 2*maxSkew && time.Since(a.blocks.counted) >= CreepTime+creepMargin {
 		return a.afterLast(creep)
 	}
 	if median.Sub(now) < maxSkew && !a.atBound(median) {
@@ -70,7 +74,7 @@ func (a *app) atBound(median time.Time) bool {
 func (a *app) timely(stamp time.Time) bool {
 	now, least := a.cfg.Clock(), a.afterLast(timeStep)
 	if stamp.Equal(a.afterLast(creep)) {
-		return a.blocks.stamped.Sub(now) > maxSkew
+		return a.blocks.stamped.Sub(now) > maxSkew && time.Since(a.blocks.counted) >= CreepTime
 	}
 	earliest := later(least, now.Add(-a.staleness()))
 	earliest = later(earliest, a.lastDecided().Truncate(time.Millisecond))

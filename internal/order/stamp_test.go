@@ -59,10 +59,7 @@ func TestABlockIsVotedForOnlyIfItsStampIsNear(t *testing.T) {
 func TestClocksThatJumpTogetherMoveNoTime(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
-	var ahead atomic.Int64
-	for i := range 2 {
-		c.configs[i].Clock = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
-	}
+	ahead := c.skew(0, 1)
 	c.run()
 	for range 5 { // Some jumps fall between a prevote and its precommit.
 		c.busy(c.all()...)
@@ -82,8 +79,7 @@ func TestClocksThatJumpTogetherMoveNoTime(t *testing.T) {
 func TestOneValidatorDownAndOneWrongClockCostTimeAndNoDate(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 4)
-	var ahead atomic.Int64
-	c.configs[0].Clock = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+	ahead := c.skew(0)
 	c.run().order(c.all()...)
 	ahead.Store(int64(time.Hour))
 	c.stop(3)
@@ -139,6 +135,49 @@ func TestOnlyDatesThatAreFarAheadMayCreep(t *testing.T) {
 			t.Errorf("%s: timely is %v", name, timely)
 		}
 	}
+}
+
+// Readers count each such block as a fixed time, however busy the log is.
+func TestADateCreepsNoOftenerThanItsTimeHasPassed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 4)
+	ahead := c.skew(c.all()...)
+	ahead.Store(int64(time.Hour))
+	c.run().order(c.all()...)
+	from, began := len(c.agree(0)), time.Now()
+	ahead.Store(0)
+	c.flow(0, 30)
+	c.await("a block that creeps", func() bool { return creeps(c.agree(0)[from-1:]) > 0 })
+	if n, took := creeps(c.agree(0)[from-1:]), time.Since(began); time.Duration(n-1)*CreepTime > took {
+		t.Errorf("%d blocks crept in %v", n, took)
+	}
+}
+
+func creeps(log []Block) (n int) {
+	for i, b := range log[1:] {
+		if b.Time.Sub(log[i].Time) == creep {
+			n++
+		}
+	}
+	return n
+}
+
+func TestAProposerCannotHaveADateCreepEarly(t *testing.T) {
+	t.Parallel()
+	now := time.Now().Truncate(time.Second)
+	a := &app{Comet: &Comet{cfg: Config{Clock: time.Now}, blocks: &blockStore{stamped: now.Add(time.Hour), counted: time.Now().Add(time.Minute)}}}
+	if a.timely(a.afterLast(creep)) {
+		t.Error("it would vote for the block")
+	}
+}
+
+// skew returns by how much the nodes' clocks are ahead.
+func (c *cluster) skew(nodes ...int) *atomic.Int64 {
+	ahead := new(atomic.Int64)
+	for _, i := range nodes {
+		c.configs[i].Clock = func() time.Time { return time.Now().Add(time.Duration(ahead.Load())) }
+	}
+	return ahead
 }
 
 // No clock is far off, and nobody lies.
@@ -226,5 +265,15 @@ func TestOneStaleProposalBlamesNoClock(t *testing.T) {
 	}
 	if !strings.Contains(said.String(), "check its clock") {
 		t.Error("three refusals in a row raised no doubt")
+	}
+}
+
+func TestAClockThatIsBehindSkipsNoBriefing(t *testing.T) {
+	t.Parallel()
+	node := newCluster(t, 4).run().nodes[0]
+	for behind, skips := range map[time.Duration]bool{0: true, time.Hour: false} {
+		if b := newBriefing(node, mark{Last: slot{Height: 1}, Time: time.Now().Add(behind)}); b.over() != skips {
+			t.Errorf("with a clock %v behind its last vote, it skips the briefing: %v", behind, !skips)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 )
@@ -38,3 +39,24 @@ func ParseArticleName(name string) ArticleName {
 	}
 	return ArticleName{Address: name, Spoke: true}
 }
+
+// LinksRead says which of an appeal's links a seat has read, by their places, since its vote says only that some link of a site was down.
+// It goes among the names of its articles. The zero value has none.
+type LinksRead string
+
+const linksMark, isRead, isNotRead = "!", "1", "0"
+
+// With adds a place that is later than any which it has.
+func (l LinksRead) With(place int) LinksRead {
+	marks := cmp.Or(string(l), linksMark)
+	return LinksRead(marks + strings.Repeat(isNotRead, len(linksMark)+place-len(marks)) + isRead)
+}
+
+// Has reports whether the link in a place was read.
+func (l LinksRead) Has(place int) bool {
+	at := len(linksMark) + place
+	return at < len(l) && l[at:at+1] == isRead
+}
+
+// IsLinksRead reports whether one of a seat's names is its [LinksRead], and no article's.
+func IsLinksRead(name string) bool { return strings.HasPrefix(name, linksMark) }

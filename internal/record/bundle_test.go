@@ -98,3 +98,13 @@ func FuzzNoChangeToAnEntryForgesAnAsk(f *testing.F) {
 		}
 	})
 }
+
+func TestEachRequestComesBackWithItsOwnCarriersWord(t *testing.T) {
+	asks := append(bundleOf("a", 3), signedRequest())
+	asks[0].Came, asks[2].Came, asks[3].Came = 7, 1<<40, 8
+	for i, r := range unpack(entryOf(asks)).Requests {
+		if r.Came != asks[i].Came || r.Digest() != asks[i].Digest() {
+			t.Errorf("request %d comes back as %+v", i, r)
+		}
+	}
+}

@@ -49,7 +49,7 @@ var causes = [Causes + 1]struct{ code, words string }{
 	NotNeeded:      {"not_needed", "it was not waited for"},
 	PageDown:       {"page_down", "the page could not be read"},
 	PageMissing:    {"page_missing", "the page is missing"},
-	PageMoved:      {"page_moved", "the address leads to another page"},
+	PageMoved:      {"page_moved", "the address leads to another page, or to one that says less than it did"},
 	PageCut:        {"page_cut", "only a part of the page could be read"},
 	ListShort:      {"list_short", "the list does not show all that the site has published within the dates"},
 	OtherForm:      {"other_form", "the source is not as the template declares"},

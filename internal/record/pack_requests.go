@@ -2,6 +2,33 @@ package record
 
 import "crypto/ed25519"
 
+// These are added to the kind of a request that a node has signed, and of one whose [Request.Came] follows.
+const byNode, withCame Kind = 0x40, 0x20
+
+func (r *Request) packedKind() Kind {
+	if r.ByNode {
+		return r.Kind | byNode
+	}
+	return r.Kind
+}
+
+func (p *packer) requestHead(kind Kind, came uint64) {
+	if came == 0 {
+		p.fixed(byte(kind))
+		return
+	}
+	p.fixed(byte(kind | withCame))
+	p.number(came)
+}
+
+func (u *unpacker) requestHead() (kind Kind, came uint64) {
+	if kind = Kind(u.byte()); kind&withCame != 0 {
+		came = u.number()
+		u.require(came != 0)
+	}
+	return kind &^ withCame, came
+}
+
 // requests returns their flag, unless there are none. bundle.go says how those that share a signature are written.
 func (p *packer) requests(requests []Request) byte {
 	var bundles []*Bundle
@@ -10,7 +37,7 @@ func (p *packer) requests(requests []Request) byte {
 	flag := packList(p, hasRequests, requests, func(r *Request) {
 		place++
 		if r.Bundle == nil || r.Kind != Ask || len(r.App) > MaxName || len(r.Signature) != ed25519.SignatureSize {
-			p.fixed(byte(r.Kind))
+			p.requestHead(r.packedKind(), r.Came)
 			p.text(r.App)
 			p.contents(r)
 			p.signature(r)
@@ -23,7 +50,7 @@ func (p *packer) requests(requests []Request) byte {
 			bundles, places = append(bundles, r.Bundle), append(places, map[Digest]int{})
 		}
 		places[number][r.Digest()] = place
-		p.fixed(byte(inBundle))
+		p.requestHead(inBundle, r.Came)
 		p.number(uint64(number))
 		if !isKnown {
 			p.text(r.App)
@@ -60,9 +87,9 @@ func (u *unpacker) requests(present bool) []Request {
 	var firsts []*Request // of each bundle
 	requests := unpackList(u, present, leastRequest, func(r *Request) {
 		start := len(u.rest)
-		r.Kind = Kind(u.byte())
-		if r.Kind != inBundle {
-			r.App = u.text()
+		kind, came := u.requestHead()
+		if kind != inBundle {
+			r.Kind, r.ByNode, r.Came, r.App = kind&^byNode, kind&byNode != 0, came, u.text()
 			u.contents(r)
 			u.signature(r)
 			return
@@ -74,6 +101,7 @@ func (u *unpacker) requests(present bool) []Request {
 			u.require(len(r.App) <= MaxName) // It is sent once, and hashed for each.
 			u.signature(r)
 		}
+		r.Came = came
 		u.contents(r)
 		u.take(uint64(max(leastRequest-(start-len(u.rest)), 0)))
 	})

@@ -105,8 +105,12 @@ type Request struct {
 	Until     int64  // when the signature expires, in Unix milliseconds; the API takes none that never does, which is 0
 	Overturns uint64 // names the answer that an appeal is against: how many had been replaced before it
 	Signer    KeyID
+	ByNode    bool // a node signed it for the bearer of a token, by the log's date
 	Signature []byte
 	Bundle    *Bundle `cbor:"-"` // of an ask whose signature covers others too
+
+	// Came is its carrier's word, which the sender does not sign: the first block that it had not applied when this copy came, or 0.
+	Came uint64
 }
 
 // A KeyID tells one application's keys apart: it is the start of the public key.
@@ -148,6 +152,8 @@ func (r *Request) Signing(network Network, key ed25519.PublicKey) Signing {
 func (r *Request) Message(network Network) Digest {
 	digest := r.Digest()
 	switch {
+	case r.ByNode:
+		return Hash("bearer signature", network[:], digest[:], Number(uint64(r.Until)), Number(r.Overturns))
 	case r.Kind == Ask && r.Bundle != nil && r.Bundle.has[digest]:
 		return r.Bundle.message(network, r.Until)
 	case r.Overturns > 0:

@@ -150,7 +150,24 @@ func move(name, from, to string) error {
 	return cmp.Or(os.Rename(filepath.Join(from, name), filepath.Join(to, name)), durable.SyncDir(to), durable.SyncDir(from))
 }
 
-// copyTree durably copies a database. It shares the large files, which nobody writes twice, so it takes little time or room.
+func isWrittenOnce(file string) bool {
+	return slices.Contains([]string{".sst", ".blob", ".zst", ".s2", ".ids"}, filepath.Ext(file))
+}
+
+// roomToCopy returns what [copyTree] would take of a database's own disk.
+func roomToCopy(dir string) (size int64) {
+	entries, _ := os.ReadDir(dir) // The copying says what cannot be read.
+	for _, entry := range entries {
+		if info, err := entry.Info(); entry.IsDir() {
+			size += roomToCopy(filepath.Join(dir, entry.Name()))
+		} else if err == nil && !isWrittenOnce(entry.Name()) {
+			size += info.Size()
+		}
+	}
+	return size
+}
+
+// copyTree durably copies a database. It shares the files that nobody writes twice.
 func copyTree(from, to string) error {
 	entries, err := os.ReadDir(from)
 	if errors.Is(err, os.ErrNotExist) {
@@ -165,7 +182,7 @@ func copyTree(from, to string) error {
 			return cmp.Or(err, statErr)
 		case info.IsDir():
 			err = copyTree(source, target)
-		case slices.Contains([]string{".sst", ".blob", ".zst", ".s2", ".ids"}, filepath.Ext(source)):
+		case isWrittenOnce(source):
 			err = vfs.LinkOrCopy(vfs.Default, source, target)
 		default:
 			err = vfs.Copy(vfs.Default, source, target)

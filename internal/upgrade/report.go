@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
@@ -23,6 +24,9 @@ type Report struct {
 	Unsuspended []string `json:"unsuspended"` // applications
 	BeingHeard  []string `json:"being_heard"` // policies that have a question or an appeal under way, and are not in quarantine
 
+	// Closing has the policies, not in quarantine, on which an answer could become final while the APIs are closed and nobody can appeal.
+	Closing []string `json:"closing"`
+
 	// The orders that the operators must undo afterward, unless they mean them to last.
 	Suspended   []string `json:"suspended"`
 	Quarantined []string `json:"quarantined"`
@@ -32,7 +36,11 @@ type Report struct {
 	NotQuiet string `json:"not_quiet,omitempty"` // why the upgrade would be refused
 
 	faults map[string]string // by template
+	clock  time.Duration     // the log's, at the checkpoint
 }
+
+// longestClosure is how long after a trial the old log may still be running with its APIs closed.
+const longestClosure = 6 * time.Hour
 
 // A Concern is a policy that its owner should move to another template.
 type Concern struct {
@@ -48,8 +56,8 @@ type Concern struct {
 
 func newReport(old *source) *Report {
 	return &Report{
-		Checkpoint: old.Head.Now.Height, LastSeal: old.link.Height, Concerns: []Concern{}, faults: map[string]string{},
-		Unsuspended: []string{}, BeingHeard: []string{}, Suspended: []string{}, Quarantined: []string{},
+		Checkpoint: old.Head.Now.Height, LastSeal: old.link.Height, Concerns: []Concern{}, faults: map[string]string{}, clock: old.Head.Now.Clock,
+		Unsuspended: []string{}, BeingHeard: []string{}, Closing: []string{}, Suspended: []string{}, Quarantined: []string{},
 	}
 }
 
@@ -91,9 +99,33 @@ func (r *Report) addQuestion(q *stream.Question, books *accounts.Books) {
 	} else {
 		r.Accepted++
 	}
-	heard := q.Standing == 0 || slices.ContainsFunc(q.Appeals, func(a stream.Appeal) bool { return a.Result == "open" })
-	listed := len(r.BeingHeard) > 0 && r.BeingHeard[len(r.BeingHeard)-1] == q.Contract
-	if heard && !listed && !books.Held(q.Contract) {
-		r.BeingHeard = append(r.BeingHeard, q.Contract)
+	if books.Held(q.Contract) {
+		return
 	}
+	if q.Standing == 0 || isAppealed(q) {
+		r.BeingHeard = appendOnce(r.BeingHeard, q.Contract)
+	}
+	if r.leastLeft(q) < longestClosure {
+		r.Closing = appendOnce(r.Closing, q.Contract)
+	}
+}
+
+func isAppealed(q *stream.Question) bool {
+	return slices.ContainsFunc(q.Appeals, func(a stream.Appeal) bool { return a.Result == "open" })
+}
+
+// leastLeft returns a time within which a question cannot become final.
+func (r *Report) leastLeft(q *stream.Question) time.Duration {
+	if q.Status == "pending" {
+		return q.Limits.Window
+	}
+	return max(q.Since.Clock, q.Windows[0].Clock, q.Windows[1].Clock) + q.Limits.Window - r.clock
+}
+
+// appendOnce relies on a policy's questions coming together.
+func appendOnce(policies []string, policy string) []string {
+	if len(policies) > 0 && policies[len(policies)-1] == policy {
+		return policies
+	}
+	return append(policies, policy)
 }

@@ -41,7 +41,9 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"syscall"
 
+	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/recovery"
 	"github.com/tallyhall/tallyhall/internal/order"
@@ -87,9 +89,9 @@ func oldFormat(h *home.Home) (int, error) {
 // Do returns once this validator may be started. It can be killed at any point, and run again.
 // The report is nil if the others had upgraded without this validator.
 func (r *Run) Do(ctx context.Context) (*Certificate, *Report, error) {
-	lock, err := r.Home.Lock()
+	lock, err := r.Home.LockToChange()
 	if err != nil {
-		return nil, nil, fmt.Errorf("stop the node first: %w", err)
+		return nil, nil, err
 	}
 	defer lock.Close()
 	format, err := oldFormat(r.Home)
@@ -206,16 +208,29 @@ func (r *Run) plan(ctx context.Context, stop *recovery.Run, old *source, tail or
 }
 
 // Try converts a copy of the data, and changes nothing. The node may be running. If it is not, the report says whether it stopped quietly.
-func (r *Run) Try(ctx context.Context) (*Report, error) {
+func (r *Run) Try(ctx context.Context) (report *Report, err error) {
 	format, err := oldFormat(r.Home)
-	if err != nil {
+	if err := cmp.Or(err, r.Home.CheckOwner()); err != nil {
 		return nil, err
 	}
 	work := workingCopy{r.Home, trialDir(r.Home), format}
 	defer func() { _ = removeLinked(work.dir) }() // The next run clears what is left.
-	running := r.Home.Holder() != 0
+	if r.Home.Holder() == 0 {
+		return r.try(ctx, work, false)
+	}
+	if err := removeLinked(work.dir); err != nil {
+		return nil, err
+	}
+	err = custody.WithinRoom(ctx, r.Home.StoreDir(), roomToCopy(r.Home.StoreDir()), func(ctx context.Context) (err error) {
+		report, err = r.try(ctx, work, true)
+		return err
+	})
+	return report, err
+}
+
+func (r *Run) try(ctx context.Context, work workingCopy, running bool) (*Report, error) {
 	old, err := r.open(ctx, work)
-	if err != nil && running {
+	if err != nil && running && !errors.Is(err, syscall.ENOSPC) {
 		return nil, fmt.Errorf("the node may have been writing while its data was copied, so try again: %w", err)
 	} else if err != nil {
 		return nil, err

@@ -38,8 +38,8 @@ func TestNewsCorpus(t *testing.T) {
 		if page.MostlyRest {
 			unclear++
 		}
-		if r < 0.1 && page.Err() == nil {
-			t.Errorf("%s was lost without an error", name)
+		if r < 0.1 && page.Err() == nil && !page.MostlyRest {
+			t.Errorf("%s was lost, and is neither unavailable nor unclear", name)
 		}
 		if !page.Stated.IsStated() && statesDate.Match(body) {
 			t.Errorf("%s lost its date", name)

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -128,10 +127,61 @@ func TestOwnDoesNotMeanASectionThatMayBeOfPosts(t *testing.T) {
 }
 
 func TestRoomThatIsUndonePartsNoSpans(t *testing.T) {
-	known.Bug(t, "MARK3", "the figure is split")
-	page := amidProse(`<style>span{display:block} p span{display:inline}</style><p>It was <span>5</span><span>3</span> at noon.`)
-	if strings.Contains(page.Text, "5 3") {
-		t.Error("the figure is split")
+	for css, isApart := range map[string]bool{
+		`span{display:block} p span{display:inline}`:                false,
+		`.d{margin:0 1em} p .d{margin-inline:0}`:                    false,
+		`.d{padding:4px; padding:0}`:                                false,
+		`.d{float:left} span{float:none!important}`:                 false,
+		`.d{display:block} @media(min-width:1px){.d{all:unset}}`:    false,
+		`@layer a{p .d{display:block}} span{display:inline}`:        false,
+		`@layer a{p .d{display:block}} @layer b{.d{display:unset}}`: false,
+		`.d{display:block} span:unheard-of{display:inline}`:         false,
+		`:where(.d){display:block} span{display:inline}`:            false,
+		`p{display:flex;gap:1em} article p{gap:0}`:                  false,
+		`*{margin:0} span{margin:0} .d{margin-right:1em}`:           true,
+		`@layer a{*{padding:0}} @layer b{.d{padding:4px}}`:          true,
+		`.d{padding:4px} p .d{margin:0;display:inline}`:             true,
+		`span{display:block!important} .d{display:inline}`:          true,
+		`span{display:block} li span{display:inline}`:               true,
+	} {
+		page := amidProse(`<style>` + css + `</style><p>It was <span class=d>5</span><span class=d>3</span> at noon.`)
+		if strings.Contains(page.Text, "5 3") != isApart || page.Cut == isApart {
+			t.Errorf("%s: cut is %v", css, page.Cut)
+		}
+	}
+}
+
+func TestADrawnSignIsReadOrItsLineCannotReport(t *testing.T) {
+	const figure = `<p>At <span class=n>12</span> degrees`
+	for _, c := range []struct{ css, markup, want string }{
+		{`.n::before{content:"\2011"}`, figure, "At ‑12"},
+		{`.n::before{content:"\ff0d"}`, figure, "At －12"},
+		{`p>::before{content:"-"}`, figure, "\nAt -12"},
+		{`p ::before{content:"-"}`, figure, "\nAt -12"},
+		{`.n::before{--c:"";content:var(--c)}`, figure, "At 12"},
+		{`li::before{content:"- "}`, `<ul><li>12 degrees</ul>`, "\n12 degrees"},
+		{`li::before{content:"-"} li::before{position:absolute}`, `<ul><li>12 degrees</ul>`, "\n12 degrees"},
+		{`.n::before{content:"-"}`, `<ul><li class=n>12 degrees<li>5</ul>`, ""},
+		{`:root{--c:"\2212"} .n::before{content:var(--c)}`, figure, ""},
+		{`.n::before{content:var(--c, "-")}`, figure, ""},
+		{`.n::before{content:"-"} span::before{content:"+"}`, figure, ""},
+		{`span::before{content:"$"} .n::before{content:"-$"}`, figure, ""},
+		{`span::before{content:""} .n::before{content:"- "}`, figure, ""},
+		{`span::before{content:""} .n::before{content:"-"}`, `<p>At <span class=n> $.5</span> degrees`, ""},
+		{`.n::after{content:"-"} span::after{content:"+"}`, `<p>At <span class=n></span>12 degrees`, ""},
+		{`.n::before{content:"-EUR "}`, figure, ""},
+		{`.n::before{content:"\f068"}`, figure, ""},
+		{`@media(min-width:1px){.n::before{content:"-"}}`, figure, ""},
+		{`.n:unheard-of::before{content:"-"}`, figure, ""},
+		{`.n::before{content:"-"} .n{display:inline-flex;gap:1em}`, figure, ""},
+		{`.n::before{content:"-";font-size:0}`, figure, "At 12"},
+		{`.n::before{content:"<"} span::before{content:none}`, figure, ""},
+		{`b::before{content:"/"}`, `<p>At 1<b>2</b> degrees`, ""},
+	} {
+		page := amidProse(`<style>` + c.css + `</style>` + c.markup)
+		if page.Cut != (c.want == "") || !strings.Contains(page.Text, c.want) || page.Cut && strings.Contains(page.Text, "degrees") {
+			t.Errorf("%s on %s: cut is %v", c.css, c.markup, page.Cut)
+		}
 	}
 }
 

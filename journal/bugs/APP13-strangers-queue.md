@@ -8,8 +8,9 @@
 
 **Fix.** Each queue has your own first. The rest follow under their payers, who share eight more rows in turn.
 
-**Tests.** `aStrangerFillsNoQueue`, in a browser.
+That left a bound: the rest were picked from the newest 300, so a flood still hid another payer's, as did 300 of your own. To read further only moves the bound.
+Lists now take `except_owners` and `except_app`. The desk leaves out your own, and after each 300 reads on without the payers that it has met, until it has a payer for each row.
 
-**Cost.** Each queue makes two requests.
+**Tests.** `aStrangerFillsNoQueue` and `TestOnePayersFloodHidesNoOthersClaim`, in a browser. The second had made up its flood in the page, and now files real claims.
 
-**Still open.** The rest are picked from the newest 300, so a flood can still hide one payer's among them. The count then ends in a plus. `TestOnePayersFloodHidesNoOthersClaim` shows it. No cure was tried: to read further only moves the bound, so the API would have to list the payers that name you.
+**Cost.** Each queue makes two requests, and one more for each payer that floods it. Its count then ends in a plus. As in any of the desk's lists, one search passes over at most 100,000 claims on disk, and "See all" goes further.

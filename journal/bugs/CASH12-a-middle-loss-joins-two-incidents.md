@@ -6,6 +6,9 @@
 
 **Cause,** by that trace. The middle loss founds the incident, which then takes in both others. It keeps the later one even once its beginning is known to be earlier.
 
-**Fix.** None has been tried.
+**What was tried.** A loss beyond the reach of an event's earliest beginning founded its own, if all of the event's money was for a loss within that beginning's hours. That paid this case 1,600.
+But four such losses, claimed third, second, fourth and first, then got 2,400, against 1,600 in order. `TestWhatIsSettledInDoubtIsWhatIsOwed` failed too, so it was undone.
+
+A cure must move the event's hours and divide its money. It also changes a documented rule: the hours run from the first beginning to be awarded anything, by which these three are one incident.
 
 **Test.** `TestClaimingTheMiddleOfThreeLossesFirstJoinsNoIncidents`, which is expected to fail. Once it passes, the rule `order` needs no `inStorms`.

@@ -11,6 +11,7 @@ Each was found by running it over and over at a load of 100 to 500 on 32 cores, 
 | the same test | nobody was banned, once in those runs | A node hangs up on a peer that is silent for two seconds. If the machine stalls for that long after the dial, the junk is never read. Stopping the test's process for 2.2 s at random brings that about. | It sends the junk again only if the victim's log says that it hung up for silence. |
 | `TestAStrangerGetsNoLink` | a member's dial timed out, in 1 of about 20 such runs | The same. | The member dials again. |
 | `TestClaims/overturned` | its appeal came too late, once | It files two claims and waits two seconds for a correction before it appeals. At a load of 130 that took 5.1 s of a window of 8. | Its template has a window of 30 s. |
+| two tests that appeal in the TypeScript SDK | 409, under load. Stalling the client for 7 s brings that about | They had the dev cluster's window of 5 s, and shared one thread with ten tests that check proofs. | They run apart, with a window of 30 s. One test in Python and two in `e2e` made the same bet, and have that window too. A longer stall would still fail them. |
 | two tests of revocation in `api` | by reading | Their controls gave a webhook or a stream three seconds to deliver. | What must come has a minute. What must not come is listened for as long as before. |
 
 **What is left.** At a load of over 400, many tests on real processes run out of time, or miss an appeal window of 8 s. Their limits are as they were.

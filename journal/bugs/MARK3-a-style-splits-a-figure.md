@@ -10,5 +10,5 @@ A tester of the reader's fixes found it. 53 was read as "5 3", and denied. Signs
 
 **Cost.** A dash or an item's number that only a style parts from a figure now cuts the page. No more of 330 real pages are cut.
 
-**Still open.** Digits in two spans are parted if a rule gives them room, though another rule undoes that. To tell takes a cascade, and to cut every such page would refuse ordinary rows of spans.
-`TestRoomThatIsUndonePartsNoSpans` shows this, and is expected to fail.
+**Room that is undone** at first still parted two spans. To doubt all room that any rule takes away would cut every page with `* { margin: 0 }`. So rules are ranked, for each property, by importance, layer and specificity.
+Room is sure only if the rule that gives it outranks all that may take it away. Otherwise the page is cut, as it is on a tie. `TestRoomThatIsUndonePartsNoSpans` shows it. Sheets now keep the rules that take room away too.

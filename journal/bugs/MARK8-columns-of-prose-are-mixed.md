@@ -10,5 +10,5 @@ A tester of the reader's fixes found it. A true quote was refused, so the claim 
 
 **Cost.** A table of two rows of running prose that is drawn by columns is read a column at a time.
 
-**Still open.** Prose is still joined if it has more breaks and they are level, or is in capitals. The rule was kept, since a table that loses its rows gives a wrong answer, and this gives none.
-A quote could be let to follow a column, which was not tried. `TestSeveralLevelBreaksMakeNoTableOfProse` shows this, and is expected to fail.
+**Prose with more level breaks, or in capitals,** stands just as a table of sentences does, and a table that loses its rows gives a wrong answer. So it is still shown side by side, as its page shows it, but a quote may now run down a column.
+That admits no words which a quote with "…" could not give. `TestEachParagraphInAPDFsColumnsCanBeQuoted` and `TestAQuoteMayFollowAColumn` show it.

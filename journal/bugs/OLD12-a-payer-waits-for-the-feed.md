@@ -7,13 +7,26 @@
 **Cause.** An appeal could not tell the aftershock from the report's own row, revised and redated. The first hearing had seen both at once, and nothing kept that.
 
 **Fix.** If one row gives a report alone, a vote has short hashes of the later rows that are kept. The count believes them as it does articles, and climbs while one is in doubt.
-In an appeal the feed is silent if no row is as old as the report, and each that it keeps was seen so or came clearly after the question. The oldest 15 have a hash each, and one more stands for all the rest.
+In an appeal the feed is silent if no row is as old as the report, and each that it keeps was seen so or came clearly after the question. The [oldest](SEAT6-many-aftershocks-void-a-payout.md) have a hash each, and one more stands for all the rest.
 That replaces the rule by which any aftershock was silence behind a later, stronger shock, which could pay a report that had been revised.
 
 **Tests.** `TestRowsThatWereSeenBesideAReportDoNotCorrectIt`, `TestLiarsNeitherHideNorPlantARowBesideAReport` and `TestAnAftershockIsNoNewsToAWatch`. The second showed that a rehearsed count skipped the climb.
 
-**Cost.** Such a vote is up to 97 bytes longer for each source, and its seat goes through the rows once more. Liars can make its count climb.
+**Cost.** Such a vote is up to 289 bytes longer, and its seat goes through the rows once more. Liars can make its count climb.
 
-**Still open.** A row that nobody saw beside the report may be that report, revised, and `TestAnAppealDoesNotTakeAnAftershockForACorrection` holds it to a conflict. Where rows have no ids, the two feeds are the same.
-But in the second case of the script in `promises/bugs` they have ids, which tell the two apart. Reading those has not been tried, and that case still loses its payout for good.
-So it is for an aftershock that has been revised since. The sources also conflict once over 15 of the later rows have rolled off and some stay, which is a bound on a vote's size.
+## An aftershock that came after the count
+
+That still voided the payout, though its id showed that it was another shock. Now a source's `ids` say where those lie, and a vote marks the report's own, up to seven.
+A feed is silent if every row has an id, none has one of those, and all are clearly later than the report. A row that has one is the report's, however it is dated.
+That also stops a wrong payment: a feed's oldest row was redated and deleted, or moved out of the area, and passed for having rolled off.
+
+Only one page of each site gave marks, so a second feed of the same agency voided the payout too. Each now does.
+
+**Tests.** `TestAnAppealKnowsARowByItsIDs` and `TestAReportMayRollOffTwoFeedsOfOneSite`.
+
+**Rejected.** To take any member named `id` unasked would mend published templates. But many feeds number their bulletins, and a correction would then be paid over. One id is too few, since the USGS changes which comes first.
+
+**Cost.** Six bytes of a vote for each id, and one more pass over the rows. Published templates gain nothing until their policies move.
+
+**The limit.** In one world a 7.1 rolls off, and a 3.0 is listed an hour later. In the other the 7.1 is revised to that size and time. If rows have no ids, or the revised one keeps none of its own, both feeds have the same bytes at every moment.
+With no ids that is a conflict, as `TestAnAppealDoesNotTakeAnAftershockForACorrection` holds. With ids the template's word that they last is believed.

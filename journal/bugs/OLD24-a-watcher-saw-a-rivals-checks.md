@@ -18,3 +18,6 @@ The bill, and the room for more checks, show that a subject is shared. No rule c
 Separate checks would not hide it either, since a page that a validator has read that day costs nobody anything. One who watches quickly, and pays for that, can thus see which of its checks another paid for.
 
 It is still open, since billing each watcher by its own schedule has not been tried. `TestAWatchersBillShowsNoRival` is expected to fail.
+
+At a deadline, a late watcher is also shown a report that a rival found before its pages vanished. That is what keeps its watch from claiming the deadline's award, which is not owed: `TestALateWatchClaimsNoDeadlinesAwardOverARivalsReport`.
+To treat it as if it were alone would pay that, and to hide only the report would leave the missing claim to tell. So it stays, and `TestALateWatcherIsNotShownARivalsReport` is expected to fail.

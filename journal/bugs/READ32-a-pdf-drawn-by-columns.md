@@ -10,7 +10,8 @@ A tester of the reader's fixes left it as a lead. All the ports came first and t
 
 **Cost, and what was ruled out.** Sorting all lines by height would mix two columns of prose, which `TestColumnsOfProseAreReadOneAfterTheOther` guards against.
 
-**Wide columns** were at first still read one at a time. Now they are joined too, unless both read as running prose and their paragraphs do not begin level. Side by side is how a person sees them, so a needless join costs only quotes that span lines.
+**Wide columns** were at first still read one at a time. Now they are joined too, unless both read as running prose and their paragraphs do not begin level. Side by side is how a person sees them.
 `TestATableOfWideColumnsKeepsItsRows` and `TestWideCellsOfSeveralLinesKeepTheirRows` show it.
 
-**Still open.** If both columns have full lines that begin with no capital, and no space between rows, their letters stand just as those of prose do. Rules drawn between the rows could tell, and are not yet used. `TestRulesTellATableFromProse` shows this, and is expected to fail.
+**Cells that are set like prose** were the last to be read apart. A rule, or the edge of a shaded box, between the same two lines of both columns now makes a table. `TestRulesTellATableFromProse` shows it.
+With neither, the letters stand just as those of prose do, which is a [limit](../../docs/LIMITS.md).

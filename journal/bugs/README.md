@@ -485,6 +485,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [CI3](CI3-the-log-stood-still-with-no-teller.md): the log stood still when no teller could be reached
 - [CI4](CI4-busy-nodes-spoke-for-a-slow-one.md): two busy nodes spoke for a slow one that had taken the question
 - [CI5](CI5-a-scenario-was-timed-on-a-full-machine.md): a scenario's limit on time was held against starved validators
+- [CI6](CI6-a-key-for-each-claim.md): a question went over its budget of allocations
 - [CURE1](CURE1-a-remembered-correction-is-ignored.md): a remembered correction was taken for silence
 - [CURE2](CURE2-an-old-article-voids-a-new-loss.md): an article on an old incident voided every claim on a new loss
 - [CURE3](CURE3-unpaid-claims-wipe-a-correction.md): unpaid claims pushed a correction out of a policy's memory
@@ -506,6 +507,18 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [DESK8](DESK8-the-last-day.md): "Cover until" named a day that was not covered
 - [DESK9](DESK9-an-askers-counts.md): an asker saw false counts
 - [DESK10](DESK10-quoted-and-unheard.md): one address was both quoted and "not heard"
+- [DESK11](DESK11-a-sign-in-gave-up.md): a sign-in gave up at the first 503
+- [DIAL1](DIAL1-snapshot-by-a-wrong-clock.md): a snapshot under a clock that was ahead dropped events and votes in silence
+- [DIAL2](DIAL2-recovery-after-a-wrong-clock.md): a clock that had been ahead barred `recover`
+- [DIAL3](DIAL3-appeals-while-the-date-is-ahead.md): no signed appeal was taken while the log's date was ahead, and windows ran out
+- [DIAL4](DIAL4-backup-while-catching-up.md): the backup of a node that was catching up replaced a good one
+- [DIAL5](DIAL5-a-step-back-of-the-clock.md): one step back of a clock stopped its validator for the size of the step
+- [DIAL6](DIAL6-a-dry-run-fills-the-disk.md): a dry run of an upgrade filled the disk, and stopped the running node
+- [DIAL7](DIAL7-windows-run-out-behind-closed-apis.md): the upgrade guide ran appeal windows out while every API was closed
+- [DIAL8](DIAL8-a-backup-left-out-namesakes-of-data.md): a backup left out every file whose name began with "data"
+- [DIAL9](DIAL9-a-restore-that-was-cut-short.md): a restore that was cut short left data and no keys, and the next one refused
+- [DIAL10](DIAL10-commands-under-sudo.md): commands under sudo left files that the node could not read
+- [DIAL11](DIAL11-a-wrong-clock-hid-a-statement.md): a node whose clock was wrong showed a kept statement as unreachable
 - [DISK1](DISK1-a-repeat-wipes-the-store.md): one repeated claim made every node give up its store
 - [DISK2](DISK2-cold-storage-jams.md): after a snapshot, a node never again moved old votes
 - [DISK3](DISK3-a-keeper-after-one-failed-sync.md): after one failed sync, a keeper piled up copies that no erasure reached
@@ -543,6 +556,9 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [HOLD4](HOLD4-an-awaited-article-is-taken-for-a-correction.md): an unrelated article that was down for 10 s was taken for a correction
 - [HOLD5](HOLD5-dead-links-froze-a-false-payout.md): a claimant's dead links froze a false payout
 - [HOLD6](HOLD6-a-correction-that-upholds-a-no-is-forgotten.md): a correction that upheld a 0 was forgotten, and the next claim was paid
+- [HOLD7](HOLD7-a-withdrawal-that-goes-is-forgotten.md): a hold paid over a withdrawal, once its page had gone
+- [HOLD8](HOLD8-liars-void-a-held-answer.md): liars could void an answer that was held for an invented link
+- [HOLD9](HOLD9-liars-choose-which-sites-spoke.md): liars could choose which sites and articles had spoken
 - [KEY1](KEY1-a-watch-was-told-a-rivals-stale-finding.md): a watch was told a rival's old finding in place of what its own check read
 - [KEY2](KEY2-a-thiefs-key-stayed-proposed.md): a proposed key for a holder could not be withdrawn (also DEBT2)
 - [KEY3](KEY3-an-appeal-sat-on-a-429.md): with a node paused, an SDK sat on an appeal's 429 while the window closed
@@ -559,9 +575,12 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [KNOWN59](KNOWN59-a-byte-order-mark.md): a byte-order mark broke the settings, and the TypeScript SDK did not install from git
 - [KNOWN69](KNOWN69-the-default-window-was-too-short.md): the default appeal window was too short to use
 - [KNOWN70](KNOWN70-a-holders-key-is-for-good.md): a holder's key could not be replaced, even after a leak
-- [LAST1](LAST1-an-offer-counts-against-two-losses.md): one offered payment counts against two separate losses
+- [LAST1](LAST1-an-offer-counts-against-two-losses.md): one offered payment counted against two separate losses
 - [LAST2](LAST2-a-second-link-hides-a-correction.md): a payout stands over a correction, if a second link and another site are down
 - [LAST3](LAST3-an-outage-is-called-disagreement.md): a hold that a site's outage ends is recorded as a disagreement
+- [KIN1](KIN1-an-all-clear-for-another-day.md): an all-clear for another day still voids a true closure
+- [KIN2](KIN2-late-sites-retractions-bind-no-old-edition.md): retractions that won an appeal did not bind the old edition, at sites that had reported late
+- [KIN3](KIN3-a-wavering-finding-never-rests.md): a watch never rests while its finding wavers between two incidents
 - [LEAD1](LEAD1-a-payer-moved-away-alone.md): after an upgrade, a payer alone moved a policy away from an owed loss
 - [LEAD2](LEAD2-renewal-by-filter-revives-the-cancelled.md): a renewal by filter revives cancelled policies, at once
 - [LEAD3](LEAD3-primary-is-outvoted.md): a `primary` whose feed is on another domain is outvoted by the press
@@ -588,6 +607,24 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [LEAD24](LEAD24-cold-files-go-into-a-backup.md): a linked cold directory went into every backup
 - [LEAD25](LEAD25-bare-dates-get-409-after-an-upgrade.md): a command with a bare date could not be run again after an upgrade
 - [LEAD26](LEAD26-a-link-of-512-bytes.md): a link of the stated 512 bytes was refused
+- [LEDG1](LEDG1-a-burst-shuts-out-appeals.md): a burst on modest uplinks shut out other applications' appeals
+- [LEDG2](LEDG2-a-paused-node-signs-afresh.md): a paused node signed a bearer's refused claim afresh, and it was paid
+- [LEDG3](LEDG3-a-replay-lies-in-wait.md): a webhook's replay that got 503 was made at the next restart
+- [LEDG4](LEDG4-a-new-keys-refusal-is-not-noted.md): a holder's new key got 403, and the same signed claim was paid later
+- [LEFT1](LEFT1-a-hushed-retraction-is-paid-over.md): a claim is paid over a retraction that only a question for the latest had read
+- [LEFT2](LEFT2-a-later-editions-correction-is-hushed.md): a claim is paid over a correction that only a later edition had read
+- [LEFT3](LEFT3-an-offer-covers-two-losses.md): two losses get one offered payment, if the later is claimed first
+- [LEFT4](LEFT4-a-payers-fields-win-its-own-appeal.md): a payer's own answer fields void a claim under the old edition
+- [LEFT5](LEFT5-a-link-expires-in-a-hold.md): a link that bore a claim out voids it by expiring during a hold
+- [LEFT6](LEFT6-an-appeal-voids-a-row-that-rolled-off.md): an appeal voids a true report that has rolled off its feed
+- [LEFT7](LEFT7-noisy-models-delay-a-watch.md): models that read a new figure at each check keep a watch from following a small correction
+- [LEFT8](LEFT8-an-older-released-vote-stops-its-signer.md): an older vote that a recovery released stops its signer
+- [LEFT9](LEFT9-nine-moves-end-an-old-watch.md): after nine moves, a watch misses a loss that only the first sources report
+- [LEFT10](LEFT10-an-undated-twin-outlasts-its-reviews.md): an undated twin with no review left is paid over a correction of its own pages
+- [LEFT11](LEFT11-two-lines-or-a-ligature-are-misread.md): two lines of a box read as one figure, and an outlined ligature loses a letter
+- [LEFT12](LEFT12-plain-pages-are-cut-or-unclear.md): pages that a person reads with no doubt are cut or unclear
+- [LEFT13](LEFT13-true-quotes-are-still-refused.md): true quotes of a wrapped cell, or of part of a row, are refused
+- [LEFT14](LEFT14-a-shared-source-refutes-a-submission.md): a source that all submissions share lets one's fall refute another
 - [LIAR1](LIAR1-one-liar-undoes-a-finding.md): one liar makes a watch forget its finding, and pay a deadline's award
 - [LIAR2](LIAR2-liars-skip-the-hold.md): liars and one slip make a payout final while its correction is down
 - [LIAR3](LIAR3-an-invented-link-voids-a-claim.md): an invented link voids a true claim, given liars and one slip
@@ -601,6 +638,13 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [LIE2](LIE2-a-receipt-in-an-event.md): `verify` showed a forged receipt inside an event as proved
 - [LIE3](LIE3-one-policy-stops-every-judge.md): one application's long param stopped every validator's judge
 - [LIE4](LIE4-a-selector-holds-up-the-log.md): a template's selectors took every validator 13 s to check
+- [LIFE1](LIFE1-a-lesser-award-got-no-relief.md): an incident bore a deductible that an earlier one had taken over
+- [LIFE2](LIFE2-a-watch-among-overlapping-incidents.md): a watch got less than claims by hand, where incidents overlap
+- [LIFE3](LIFE3-a-key-by-filter-drops-a-proposal.md): a change of the holder's key by filter, run again, dropped proposed terms
+- [LIFE4](LIFE4-a-watch-misses-a-later-part-after-an-offer.md): after an offer, a watch misses a later part that begins once the cover has ended
+- [LIFE5](LIFE5-a-watch-after-a-chain-of-losses.md): a watch can miss a sum after a chain of losses across a renewal
+- [LIFE6](LIFE6-a-memo-skips-a-payments-update.md): validators could differ on a policy's state, by what each had settled before
+- [LIFE7](LIFE7-repeated-claims-add-to-a-watch.md): repeated claims on a chain of losses can add to what a watch was paid
 - [LOG1](LOG1-a-422-is-not-for-good.md): a claim gets 422, and is paid all the same
 - [LOG2](LOG2-a-wait-outlasts-its-timeout.md): a wait got its 503 eight seconds after its timeout
 - [LOG3](LOG3-windows-run-while-all-replay.md): appeal windows ran out while every node was replaying
@@ -705,6 +749,8 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [PAY20](PAY20-null-params-cannot-be-amended.md): a policy whose params are null could not be amended
 - [PAY21](PAY21-an-unknown-function-blames-math.md): a call of `math.pow` was refused as if `math` did not exist
 - [PLOT1](PLOT1-an-upheld-no-forgets-its-corrections.md): a claim is paid once the corrections that upheld a "no" have gone
+- [POST1](POST1-one-stall-holds-up-loads.md): one short stall held up new policies for half a minute more
+- [POST2](POST2-distance-is-taken-for-congestion.md): over slow links, a modest load of writes got almost only 503
 - [READ1](READ1-stale-copy-is-believed.md): A copy that says it is stale is paid on
 - [READ2](READ2-hemisphere-letter-dropped.md): 86.5W is read as 86.5 east
 - [READ3](READ3-old-entry-hides-a-rolled-feed.md): One old entry makes a rolled feed prove silence
@@ -775,7 +821,36 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [SEAT9](SEAT9-a-twin-is-paid-over-a-read-correction.md): a twin has no review, though all who answered the appeal read the correction
 - [SEAT10](SEAT10-one-absent-validator-stalled-a-claim.md): one absent validator stalled a clear claim for its whole patience
 - [SEAT11](SEAT11-a-claimants-appeal-cancels-the-review.md): a claimant's appeal of its own twin cancels the review
+- [SEEN2](SEEN2-a-line-like-the-headline-is-dropped.md): a line with the headline's words was dropped
+- [SEEN5](SEEN5-a-sign-is-dropped.md): a sign was dropped without a trace
+- [SEEN6](SEEN6-cells-close-up.md): blank cells closed up in tables of roles, and in cells of several lines
+- [LEAF2](LEAF2-a-role-shifts-a-real-table.md): a role within a real table shifted its columns
+- [LEAF3](LEAF3-a-mark-joins-a-figure.md): a small mark was joined to the figure before it
+- [LEAF6](LEAF6-true-quotes-are-refused.md): true quotes were refused
+- [LEAF7](LEAF7-ornaments-cut-a-page.md): ornaments cut ordinary pages
+- [LEAF8](LEAF8-boxes-side-by-side-become-lines.md): boxes side by side were shown as lines of their cell
+- [SEEN7](SEEN7-a-quote-that-the-page-does-not-say.md): a quote that the page does not say was accepted
+- [TWIG1](TWIG1-a-row-of-roles-shifts.md): a row of roles shifted under its headings
+- [TWIG2](TWIG2-only-some-line-ends-are-marked.md): only some of a cell's line ends were marked
+- [TWIG3](TWIG3-one-font-size-cuts-a-figure.md): one font size on both sides cut a figure
+- [TWIG4](TWIG4-an-unused-utility-cuts-a-page.md): a utility that no element had cut the page
+- [TWIG6](TWIG6-a-quote-passes-over-a-denial.md): a quote can pass over a denial that is set out like a column
+- [LEAF9](LEAF9-another-subjects-older-row.md): another subject's older row voided a true claim on appeal
+- [REDO1](REDO1-an-all-clear-voids-a-closure.md): a question that read a later all-clear voided a true closure
+- [REDO6](REDO6-one-more-field-loses-a-correction.md): one more answer field let a claim be paid over a won appeal
+- [SEEN1](SEEN1-a-filter-hides-a-correction.md): a selector's filter hid a correction from an appeal, and the old figure was paid
+- [SEEN9](SEEN9-a-sheet-parts-digits.md): digits that a sheet sets apart were joined
+- [SEEN3](SEEN3-a-pdfs-digits-are-joined-doubled-or-split.md): a PDF's digits were joined, doubled or split
+- [SEEN4](SEEN4-a-pdfs-radio-buttons-vanish.md): a PDF's radio buttons and filled boxes vanished
+- [SEEN8](SEEN8-figures-in-arabic-change-order.md): figures in a PDF's Arabic and Hebrew changed their order
+- [SEEN10](SEEN10-a-sticky-column-loses-its-rows.md): a printed table with a sticky column lost its rows
+- [LEAF1](LEAF1-a-plain-pdf-loses-letters.md): a plain PDF in Helvetica lost letters
+- [LEAF4](LEAF4-a-pdfs-headings-leave-their-values.md): a ruled PDF's headings were moved off their values
+- [LEAF5](LEAF5-ordinary-pdfs-are-cut-or-joined.md): ordinary PDFs were cut, unclear or joined
 - [SEQ1](SEQ1-a-restarted-node-settled-otherwise.md): a node that had restarted settled a claim otherwise than the rest
+- [SHAPE1](SHAPE1-turned-headings-leave-their-table.md): a PDF's turned headings left their table
+- [SHAPE2](SHAPE2-arabic-is-reversed.md): a PDF's Arabic was reversed
+- [SHAPE3](SHAPE3-a-drawn-minus-is-lost.md): a minus that a style draws was lost, or made up
 - [SHOW1](SHOW1-a-printed-tables-second-page.md): a printed table lost its rows on its second page
 - [SHOW2](SHOW2-columns-shift-between-pages.md): a PDF's columns shifted between pages
 - [SHOW3](SHOW3-a-sections-name-vanishes.md): a section's name vanished if it was a button or a bold link
@@ -799,6 +874,18 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [SUM7](SUM7-a-lesser-loss-voided-a-greater.md): a lesser loss on the next day voided a greater one
 - [SUM8](SUM8-a-watch-gets-less-than-claims-by-hand.md): a watch can get less than claims by hand
 - [SUM9](SUM9-a-kept-loss-is-outside-cover.md): under `pays: once`, a claim on a kept loss is told that it is outside the cover
+- [STRAY1](STRAY1-a-second-signature-is-a-live-claim.md): a bearer's claim got 402 from one node, and another had it taken later
+- [STRAY2](STRAY2-an-older-signature-expires-later.md): a refusal did not cover an older signature that expired later
+- [STRAY3](STRAY3-a-stranger-could-tell-an-open-question.md): a stranger could tell whether a private question was open
+- [STRAY4](STRAY4-a-replay-is-half-made.md): after a recovery, a held webhook's replay that got 503 was half made
+- [STRAY5](STRAY5-few-readers-and-a-wrong-model.md): a link that few could read, and one wrong model, voided a true claim in seconds
+- [TWIN6](TWIN6-an-appeal-is-not-carried-back.md): a holder's appeal was not carried to the old edition
+- [TWIN7](TWIN7-a-twin-is-paid-after-a-raised-threshold.md): a twin was paid for nothing, if the threshold had just been raised
+- [TWIN1](TWIN1-a-payer-wins-against-itself.md): a payer voided an accepted claim by winning an appeal against itself
+- [TWIN4](TWIN4-a-chain-of-reviews.md): a payer held a claim for as many windows as it had decoys
+- [TWIN5](TWIN5-a-revised-aftershock-voids-the-shock.md): a revised aftershock voided the payout on the main shock
+- [TWIN8](TWIN8-a-move-requires-a-new-arg.md): a move required a new arg, and the holder's usual claim was refused
+- [TWIN9](TWIN9-a-correction-gives-a-twins-beginning.md): a twin was paid over a correction that gives its beginning
 - [TEXT1](TEXT1-a-right-column-falls-left.md): in a PDF, the longer right column falls under the left one's heading
 - [TEXT2](TEXT2-a-count-only-for-plain-json.md): `X-Total-Count` is ignored for CSV, XML and lines of JSON
 - [TEXT3](TEXT3-a-probe-outlasts-the-timeout.md): a slow model server cannot read a long page
@@ -808,6 +895,13 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [TEXT7](TEXT7-a-status-button-leaves-a-blank-cell.md): a status button of two words is left out of its row
 - [TEXT8](TEXT8-whole-json-is-refused.md): whole JSON is refused for its headers
 - [TEXT9](TEXT9-a-probe-overflows-the-context.md): a page that fits is not read, if its probe gets HTTP 500
+- [TIME1](TIME1-windows-race-while-dates-creep.md): after the clocks had been ahead, appeal windows ran eight times too fast
+- [TIME2](TIME2-a-recovered-log-stays-halted.md): a recovered log stayed halted, after a clock had been ahead
+- [POST3](POST3-a-released-vote-stops-its-signer.md): a validator that was left out halted a recovered log
+- [TIME3](TIME3-a-halted-nodes-backup.md): the backup of a restored node that had halted replaced a newer one
+- [TIME4](TIME4-an-upgraded-log-stays-halted.md): a log stayed halted after an upgrade or a recovery that lost nothing
+- [TIME5](TIME5-a-trial-in-another-container.md): a trial in another container took a running node for stopped
+- [TWIG5](TWIG5-printed-scores-are-cut.md): a PDF's tight table of scores is cut
 - [TOOL1](TOOL1-restore-refused-empty-disks.md): restore refused empty disks at data/store and data/log
 - [TOOL2](TOOL2-a-recovery-with-no-store.md): recover succeeded when nobody had a store
 - [TOOL3](TOOL3-a-halted-node-gave-no-backup.md): a halted node gave no backup beside damaged data
@@ -815,12 +909,27 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [TOOL5](TOOL5-a-full-disk-of-statements.md): a full disk of statements made a node panic
 - [TOOL6](TOOL6-served-before-the-halt.md): a node served a given-up payout just before it halted
 - [TOOL7](TOOL7-windows-ran-with-no-state.md): nodes that needed a snapshot let appeal windows run
+- [TWIN2](TWIN2-another-question-voids-a-claim.md): a question on a short closure voided the true claim on a long one
+- [EVID1](EVID1-a-denial-binds-one-prompt.md): a remembered retraction bound only the prompt that had read it
+- [EVID2 and EVID4](EVID2-a-correction-binds-one-edition.md): a correction did not bind an earlier edition, and a payer's template did
+- [EVID3](EVID3-a-twin-with-no-review-left.md): a twin whose two reviews were used up was paid over a won appeal
+- [EVID5](EVID5-a-paywall-undoes-a-correction-in-a-hold.md): a hold paid over retractions that every seat had read, once those went behind a paywall
+- [EVID6](EVID6-a-row-leaves-the-payers-question.md): a payer voided a true claim by asking about the very second of a shock
+- [EVID7](EVID7-a-try-ends-before-its-readers.md): a hold's tries ended before the readers of a correction had voted
+- [EVID8](EVID8-an-old-watch-uses-up-an-offer.md): the old edition's watch closed a policy that pays once, with the lesser sum
+- [REDO2](REDO2-an-old-watch-waits-for-a-dead-feed.md): an old edition's watch waited for ever for an offered feed that was down
+- [REDO3](REDO3-other-submissions-refute-a-good-one.md): a bounty's first good submission was refuted by the appeals of others
+- [REDO4](REDO4-a-deleted-aftershock-voids-the-shock.md): with no ids, a deleted aftershock voided the shock beside which it had been listed
+- [REDO5](REDO5-a-won-appeal-is-refuted.md): a claim that had won its last appeal was refuted by its own earlier review
+- [REDO7](REDO7-a-hushed-update-voids-a-claim.md): a hold voided a claim that no page had spoken against
+- [TWIN3](TWIN3-a-payer-fills-the-claimants-room.md): a payer could fill the claimant's room in a policy's memory
 - [UP1](UP1-a-store-that-was-set-aside.md): an upgrade did not notice a store that had been set aside
 - [UPG1](UPG1-open-apis-spoil-a-stop-of-rules-3.md): no stop of rules 3 was quiet while clients kept asking
 - [UPG2](UPG2-data-format-1-is-refused.md): data of format 1 was refused
 - [UPG3](UPG3-a-replay-was-owed.md): only operators heard that rules 2 might owe a policy more
 - [UPG4](UPG4-a-stray-folder.md): a killed upgrade left a folder beside a linked store
 - [USE1](USE1-a-missed-recovery-posts-twice.md): a webhook at a node that missed a recovery posted one payout twice
+- [HOOK1](HOOK1-a-false-last-block-posts-twice.md): after a recovery with a false `--last-block`, a webhook posted one payout twice
 - [USE2](USE2-one-quicker-reply-pins-a-webhook.md): one quicker reply kept a slow receiver at one event at a time
 - [USE3](USE3-a-deep-row-failed-a-batch.md): a row nested 2,000 deep failed a whole Python batch
 - [VOTE1](VOTE1-a-later-day-drops-corrections.md): a claimant who names a later day is paid on a corrected figure
@@ -848,3 +957,4 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [VOTE23](VOTE23-waiting-appeal-is-never-heard.md): an acknowledged appeal is never heard if the one ahead of it lapses
 - [W12](W12-an-appeal-past-the-allowance.md): an appeal past the allowance was told to wait for too long
 - [W36](W36-two-sizes-for-a-template.md): a template of the size that the API states was refused
+- [WATCH1](WATCH1-skipped-sites-hid-a-correction.md): the sites that seats had not waited for kept a watch from following a correction

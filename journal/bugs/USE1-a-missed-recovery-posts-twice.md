@@ -8,7 +8,7 @@
 
 **Fix.** The default is turned round. Each hook saves the last recovery that it has come past. When it starts, the node compares that with the log's last one. If they differ and the cursor is from before it, the hook waits for a replay. So a file that is copied back by hand waits too.
 
-`recover` without `--accept-loss` spares its node's hooks, unless they were restored or had missed an earlier recovery. That rests on the operator's `--last-block`: if it is false and no disk shows so, nothing tells that recovery from one that lost nothing.
+`recover` without `--accept-loss` spares its node's hooks, unless they were restored or had missed an earlier recovery. That rested on the operator's `--last-block`, until [HOOK1](HOOK1-a-false-last-block-posts-twice.md).
 
 **Test.** `TestAHookWaitsForItsReplayAfterARecoveryThatItWasNotSpared`.
 

@@ -23,6 +23,46 @@ class Terms(Script):
         await (self.ask(contract, "main", "acme") if keep else self.pays("Z17", 500, contract, "main", "earlier_terms"))
         self.owes("Z34" if keep else "Z17", contract, 1000)
 
+    async def due_again(self) -> None:
+        """A lowered limit cuts a payment, and the incident then turns out to have begun before that."""
+        contract, before = await self.scripted("port_parts", limit=1000, askers=[]), now() - 60
+        await self.change("Z18", contract, "amendments", params={"limit": 200})
+        await asyncio.sleep(LAG)
+        for began, paid in (now() - 1, 200), (before, 300), (before, 0):
+            await self.tell(book.closure(began, 55))
+            await self.pays("Z18", paid, contract)
+
+    async def neighbours(self, *claims: tuple[str, int, int, int]) -> None:
+        """Each claim has a name, the hour at which its closure begins, how many that lasts, and what is due. An incident is 72 hours, with 12 of give."""
+        contract = await self.scripted("port")
+        for name, hour, hours, paid in claims:
+            await self.tell(book.closure(self.began + 3600 * hour, hours), name)
+            await self.pays("Z19", paid, contract, name)
+
+    async def offered(self) -> None:
+        """Only offered sites report a first part within the cover. That does not cover a greater part after its end."""
+        contract, new = await self.scripted("port", cover={"from": iso(now() - 400 * DAY), "until": iso(self.began + DAY)}), self.other_sites()
+        await self.tell_apart(book.OPEN, "first", dict.fromkeys(self.sites, book.OPEN), "@1")
+        await self.tell_apart(first := book.closure(self.began, 55), "first", dict.fromkeys(new, first))
+        await self.tell_apart(main := book.closure(self.began + 2 * DAY, 110), "main", dict.fromkeys(self.sites + new, main))
+        await self.move(contract, new)
+        await self.pays("Z35", 500, contract, "first")
+        await self.pays("Z35", 0, contract, "main")
+
+    async def sponsored(self) -> None:
+        """A holder asks through a sponsor, which gains no say on the policy."""
+        c, holder, sponsor = self.c, self.c.new_holder(), await self.newcomer()
+        contract, token = await self.closed(askers=[], holder=holder[7:]), f"{c.token(holder)}_{sponsor}"
+        path, claim = "/v1/contracts/" + contract, {"args": {"incident": "latest"}}
+        await self.must("Z42", [202], sponsor, "/v1/keys", {"public_key": holder[7:], "scopes": ["ask"]})
+        await self.must("Z42", REFUSED, holder, path + "/questions", {**claim, "statement": "We lay at anchor."}, token=token)
+        qid = (await self.must("Z42", [202], holder, path + "/questions", claim, token=token)).body["id"]
+        self.owes("Z42", contract, 500)
+        for reader in holder, sponsor:
+            await self.must("Z42", [200], reader, "/v1/questions/" + qid)
+        for target, body in ("", None), ("/questions", claim), ("/cancellations", {}):
+            await self.must("Z42", REFUSED, sponsor, path + target, body)
+
     async def kept(self) -> None:
         """Only the new sites report an old closure. A move with `keep` does not cover it, and nor does an ordinary move after that."""
         contract, new, closure = await self.scripted("port", askers=[]), self.other_sites(), book.closure(self.began, 55)
@@ -194,6 +234,11 @@ class Terms(Script):
 KINDS = {
     "later part": lambda t: t.later_part(False),
     "later part, after keep": lambda t: t.later_part(True),
+    "due again": Terms.due_again,
+    "between two incidents": lambda t: t.neighbours(("lesser", 0, 55, 500), ("greater", 100, 110, 1000), ("between", 50, 110, 0)),
+    "carried out of an incident": lambda t: t.neighbours(("first", 0, 55, 500), ("edge", 71, 110, 500), ("edge", 80, 110, 0), ("edge", 90, 110, 500)),
+    "offered": Terms.offered,
+    "sponsored": Terms.sponsored,
     "kept": Terms.kept,
     "moved away": Terms.moved_away,
     "watched in parts": Terms.watched_parts,

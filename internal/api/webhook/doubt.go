@@ -37,10 +37,13 @@ func Spare(file string, previous, recovery time.Time) error {
 		if h.Passed.Equal(previous) && !h.Doubted {
 			h.Passed = recovery
 		}
+		if h.Pending != nil && h.Pending.Passed.Equal(previous) && !h.Doubted {
+			h.Pending.Passed = recovery
+		}
 	})
 }
 
-// DoubtCursors keeps a backup's hooks from being spared, until they have run again.
+// DoubtCursors keeps the hooks of a disk that may be old from being spared, until they have run again.
 func DoubtCursors(file string) error { return amend(file, func(h *hook) { h.Doubted = true }) }
 
 func amend(file string, change func(*hook)) error {

@@ -60,3 +60,41 @@ func TestAHookWaitsForItsReplayAfterARecoveryThatItWasNotSpared(t *testing.T) {
 		until(done)
 	}
 }
+
+func TestAReplayThatFailedTakesAHookPastOnlyTheRecoveriesBeforeIt(t *testing.T) {
+	first, second := time.Unix(1, 0), time.Unix(2, 0)
+	for _, story := range []struct {
+		arrives, recoversAgain, spared bool
+		through                        string
+		waits                          bool
+	}{
+		{through: "7", waits: true},
+		{arrives: true, through: "2"},
+		{arrives: true, recoversAgain: true, through: "2", waits: true},
+		{arrives: true, recoversAgain: true, spared: true, through: "2"},
+	} {
+		file := filepath.Join(t.TempDir(), "webhooks.json")
+		b, ledger := reopen(t, file), ledgerOf(file)
+		err := set(t, b, "")
+		b.hooks[0].Through, ledger.recovered, ledger.slow = "7", first, true
+		if _, failed := b.Replay(t.Context(), "acme", "books", "2", nil); !errors.Is(failed, ErrUnnoted) {
+			t.Fatalf("control: %v", failed)
+		}
+		if ledger.slow = false; story.arrives {
+			ledger.arrive()
+		}
+		if story.recoversAgain {
+			ledger.recovered = second
+		}
+		if story.spared {
+			err = errors.Join(err, Spare(file, first, second))
+		}
+		b = reopen(t, file)
+		if err := errors.Join(err, b.settle(t.Context(), "acme")); err != nil {
+			t.Fatal(err)
+		}
+		if h := b.hooks[0]; h.Through != story.through || (b.trustCursor(h, recovered{three}) != nil) != story.waits || h.unsettled() {
+			t.Errorf("%+v: the hook is %+v", story, h)
+		}
+	}
+}

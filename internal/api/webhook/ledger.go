@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -45,8 +46,9 @@ type Note struct {
 // restarted. The ledger decides: once it has reached the serial, the change is made if it is listed, and otherwise never.
 // To undo a listed one would be unsafe, since this file may be a backup from the middle of a change that then succeeded.
 type pending struct {
-	Serial uint64 `json:"serial"`
-	To     *hook  `json:"to,omitempty"` // nil for a removal
+	Serial uint64    `json:"serial"`
+	To     *hook     `json:"to,omitempty"`    // nil for a removal or a replay
+	Passed time.Time `json:"passed,omitzero"` // the last recovery before it was asked for
 }
 
 // ErrUnnoted means that a change has not been made, since the network may not have heard of it. It will be if the network has.
@@ -86,6 +88,9 @@ func (h *hook) digest() string {
 
 // review holds app's unchecked and unsettled hooks against its note. The caller has synced, and holds the lock.
 func (b *Board) review(app string, note Note) error {
+	if err := b.restart(app, note); err != nil {
+		return err
+	}
 	for _, h := range b.hooks {
 		decided := h.Pending != nil && h.Pending.Serial <= note.Serial
 		if h.App != app || h.standing != unchecked && !decided && !h.Gone {
@@ -112,7 +117,7 @@ func (b *Board) review(app string, note Note) error {
 			h.Pending, b.moved = nil, true
 		}
 	}
-	return b.restart(app, note, "")
+	return nil
 }
 
 // put makes a change that was noted under a serial. The cursor stays, if there is one.
@@ -297,7 +302,7 @@ func (b *Board) nextNote(last Note, app string, e edit) (_ Note, newest uint64, 
 		if h.standing == outdated {
 			settings, _, _ = last.listed(h.Name)
 		}
-		if h.Name == e.replayed {
+		if h.Name == e.replayed && h.Pending == nil {
 			from = start{note.Serial, e.after}
 		}
 		if newest = max(newest, h.Serial, h.Start.Serial); !h.Gone {
@@ -305,7 +310,7 @@ func (b *Board) nextNote(last Note, app string, e edit) (_ Note, newest uint64, 
 		}
 	}
 	name, changed := e.name, e.to
-	old := b.find(app, name)
+	old := b.find(app, cmp.Or(name, e.replayed))
 	if old != nil && old.Pending != nil {
 		return note, max(newest, old.Pending.Serial), nil
 	}
@@ -323,7 +328,7 @@ func (b *Board) nextNote(last Note, app string, e edit) (_ Note, newest uint64, 
 		note.Hooks[digest(name)], changed = listing(changed.digest(), changed.Start), changed.clone()
 	}
 	if old != nil { // A new hook that is listed and not made stops nothing.
-		old.Pending = &pending{Serial: note.Serial, To: changed}
+		old.Pending = &pending{Serial: note.Serial, To: changed, Passed: b.ledger.LastRecovery()}
 		if err := save(b.file, b.hooks); err != nil {
 			old.Pending = nil
 			return Note{}, 0, fmt.Errorf("save the webhooks: %w", err)

@@ -26,14 +26,14 @@ func (n Note) listed(name string) (settings string, from start, isListed bool) {
 }
 
 // restart moves the cursors of those of app's hooks that a note has a later start for. The caller holds the lock.
-// Only a replay that is being made now takes a hook past a recovery, since any other may be from before it.
-func (b *Board) restart(app string, note Note, replayed string) error {
+// Only a replay that is pending takes a hook past a recovery, since any other may be from before it.
+func (b *Board) restart(app string, note Note) error {
 	for _, old := range b.hooks {
 		if _, from, _ := note.listed(old.Name); old.App == app && !old.Gone && from.Serial > old.Start.Serial {
 			h := old.clone()
 			h.Start, h.Through = from, from.After
-			if h.Name == replayed {
-				h.Passed = b.ledger.LastRecovery()
+			if p := h.Pending; p != nil && p.To == nil && p.Serial == from.Serial {
+				h.Passed, h.Pending = p.Passed, nil
 			}
 			if err := b.replace(old, append(b.without(old), h)); err != nil {
 				return err

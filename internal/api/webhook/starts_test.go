@@ -39,3 +39,47 @@ func TestAnOldFileUndoesNoNewStart(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplayThatFailedIsMadeOrGivenUpOnceTheLedgerAnswers(t *testing.T) {
+	for _, story := range []struct {
+		restarts, arrives bool // before the ledger answers
+		want              string
+	}{{false, true, "2"}, {true, true, "2"}, {false, false, "7"}, {true, false, "7"}} {
+		file := filepath.Join(t.TempDir(), "webhooks.json")
+		b, ledger := reopen(t, file), ledgerOf(file)
+		err := set(t, b, "")
+		b.hooks[0].Through, b.moved, ledger.slow = "7", true, true
+		b.saveCursors()
+		if _, failed := b.Replay(t.Context(), "acme", "books", "2", nil); !errors.Is(failed, ErrUnnoted) {
+			t.Fatalf("control: %v", failed)
+		}
+		ledger.slow = false
+		if story.restarts {
+			b = reopen(t, file)
+		}
+		if story.arrives {
+			ledger.arrive()
+		}
+		for _, app := range b.unsettledApps() {
+			err = errors.Join(err, b.settle(t.Context(), app))
+		}
+		settled := b.Status("acme", "books").Through
+		ledger.arrive()
+		b = reopen(t, file)
+		if err := errors.Join(err, set(t, b, "")); err != nil {
+			t.Fatal(err)
+		}
+		if later := b.Status("acme", "books").Through; settled != story.want || later != story.want {
+			t.Errorf("%+v: the hook is at %s, and after a restart at %s", story, settled, later)
+		}
+	}
+}
+
+// Another note would change the serial, and so refuse its owner's next change.
+func TestAReplayThatSucceededLeavesNothingToSettle(t *testing.T) {
+	b := reopen(t, filepath.Join(t.TempDir(), "webhooks.json"))
+	first := set(t, b, "")
+	if _, err := b.Replay(t.Context(), "acme", "books", "2", nil); errors.Join(first, err) != nil || b.unsettledApps() != nil {
+		t.Errorf("%v, %v; unsettled: %v", first, err, b.unsettledApps())
+	}
+}

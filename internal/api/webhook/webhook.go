@@ -174,7 +174,7 @@ func (b *Board) Replay(ctx context.Context, app, name, after string, seen Seen) 
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	err = b.restart(app, note, name)
+	err = b.restart(app, note)
 	if h := b.find(app, name); err == nil && h != nil && !h.Gone {
 		return h.status(), nil
 	}

@@ -67,7 +67,7 @@ func TestThereIsNoBackupOfMissingOrDamagedData(t *testing.T) {
 		must(t, os.MkdirAll(h.Data(), 0o700))
 		must(t, os.WriteFile(filepath.Join(h.Dir, home.KeysFile), []byte("{}"), 0o600))
 		must(t, h.Archive(io.Discard, h.Data()))
-		if BackUpClosed(t.Context(), h, io.Discard) == nil {
+		if BackUpClosed(t.Context(), h, Earlier{}, io.Discard) == nil {
 			t.Error("it was saved")
 		}
 	}

@@ -2,6 +2,7 @@ package custody
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"io/fs"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,9 +25,15 @@ var errNoRoom = fmt.Errorf("the backup would take room that the node needs: %w",
 
 // spareRoom returns how much a backup may take of the disk that a directory is on.
 func spareRoom(dir string) (int64, error) {
+	room, err := freeRoom(dir)
+	return room - nodesShare(room), err
+}
+
+func nodesShare(free int64) int64 { return min(free/2, ampleRoom) }
+
+func freeRoom(dir string) (int64, error) {
 	usage, err := vfs.Default.GetDiskUsage(dir)
-	room := int64(usage.AvailBytes)
-	return room - min(room/2, ampleRoom), err
+	return int64(usage.AvailBytes), err
 }
 
 func onOneDisk(a, b string) bool {
@@ -53,6 +61,38 @@ func CheckRoomToStage(h *home.Home) error {
 		return errNoRoom
 	}
 	return err
+}
+
+// WithinRoom runs a job that writes to the disk of a running node's directory, and leaves the node as much room as a backup does.
+// It refuses one that is known to need more, and cancels one that turns out to.
+func WithinRoom(ctx context.Context, dir string, atLeast int64, job func(context.Context) error) error {
+	return withinRoom(ctx, func() (int64, error) { return freeRoom(dir) }, atLeast, job)
+}
+
+func withinRoom(ctx context.Context, free func() (int64, error), atLeast int64, job func(context.Context) error) error {
+	const lookEvery, megabyte = 2 * time.Millisecond, 1_000_000
+	room, err := free()
+	if err != nil {
+		return err
+	}
+	crowded := fmt.Errorf("this would take room that the running node needs: it writes over %d MB, and may take %d MB of the %d MB that are free: %w",
+		atLeast/megabyte, (room-nodesShare(room))/megabyte, room/megabyte, syscall.ENOSPC)
+	if room-atLeast < nodesShare(room) {
+		return crowded
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for tick := time.Tick(lookEvery); ctx.Err() == nil; <-tick {
+			if left, err := free(); err == nil && left < nodesShare(room) {
+				cancel(crowded)
+			}
+		}
+	}()
+	if err := job(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 // Save copies a running node's backup to w, which is a file in dir.

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -29,7 +30,20 @@ func (h *Home) Lock() (io.Closer, error) {
 	return f, nil
 }
 
-// Holder returns the id of the other process that has the lock, or 0.
+// LockToChange is [Home.Lock] for a command that writes what the node must read.
+func (h *Home) LockToChange() (io.Closer, error) {
+	if err := h.CheckOwner(); err != nil {
+		return nil, err
+	}
+	lock, err := h.Lock()
+	if err != nil {
+		return nil, fmt.Errorf("stop the node first: %w", err)
+	}
+	return lock, nil
+}
+
+// Holder returns the id of the other process that has the lock, or 0. It is negative if that
+// process has no id here, as from another container.
 func (h *Home) Holder() int {
 	f, err := os.Open(h.lockFile())
 	if err != nil {
@@ -40,7 +54,7 @@ func (h *Home) Holder() int {
 	if syscall.FcntlFlock(f.Fd(), syscall.F_GETLK, &lock) != nil || lock.Type == syscall.F_UNLCK {
 		return 0
 	}
-	return int(lock.Pid)
+	return cmp.Or(int(lock.Pid), -1)
 }
 
 func (h *Home) lockFile() string { return filepath.Join(h.Dir, lockFile) }

@@ -5,10 +5,12 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -27,9 +29,11 @@ import (
 // keys, it restores only the data, since the keys, shares and epochs there are newer
 // than the backup's, and the shares too if it has none. It replaces no file but
 // the mark, and changes nothing unless the backup is whole.
+//
+// The data gets the marks of its format last. So no node starts on a restore that was cut short, and the next one finishes it.
 func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 	h := &Home{Dir: dir}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := cmp.Or(h.CheckOwner(), os.MkdirAll(dir, 0o700)); err != nil {
 		return false, err
 	}
 	lock, err := h.Lock()
@@ -37,7 +41,7 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 		return false, err
 	}
 	defer lock.Close()
-	if err := h.checkNoData(); err != nil {
+	if err := h.checkDataHoldsOnly(func(_, name string) bool { return !isFormatFile(name) }); err != nil {
 		return false, err
 	}
 	if !exists(h.Data()) {
@@ -54,6 +58,9 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 	}
 	if err := checkRunnable(files.Dir, data); err != nil {
 		return false, fmt.Errorf("%w; nothing was restored", err)
+	}
+	if err := h.checkDataHoldsOnly(isRestored); err != nil {
+		return false, err
 	}
 	onlyData = exists(filepath.Join(dir, KeysFile))
 	if _, err := os.Stat(filepath.Join(dir, KeysFile)); onlyData && err != nil {
@@ -91,16 +98,28 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 			return false, err
 		}
 	}
+	return onlyData, h.install(onlyData)
+}
+
+// install puts what was unpacked in its place.
+func (h *Home) install(onlyData bool) error {
 	for _, place := range h.dataPlaces() {
-		if err := moveUp(place); err != nil {
-			return false, err
+		if err := moveUp(place, func(name string) bool { return !isFormatFile(name) }); err != nil {
+			return err
 		}
 	}
-	if err := durable.SyncDir(dir); err != nil || onlyData {
-		return onlyData, err
+	if err := durable.SyncDir(h.Dir); err != nil {
+		return err
 	}
-	return false, copyMissing(files.Dir, dir)
+	if !onlyData {
+		if err := copyMissing(h.restoring().Dir, h.Dir); err != nil {
+			return err
+		}
+	}
+	return moveUp(h.Data(), isFormatFile)
 }
+
+func isFormatFile(name string) bool { return name == FormatFile || name == spareFormatFile }
 
 // restoring is where a backup's keys and settings are unpacked.
 func (h *Home) restoring() *Home { return &Home{Dir: filepath.Join(h.Dir, dataDir+"-"+restoringDir)} }
@@ -116,14 +135,16 @@ func (h *Home) clearRestoring() error {
 	return err
 }
 
-// moveUp gives a directory what was unpacked within it.
-func moveUp(place string) error {
+// moveUp gives a directory what it lacks, and is wanted, of what was unpacked within it.
+func moveUp(place string, wanted func(name string) bool) error {
 	entries, err := os.ReadDir(filepath.Join(place, restoringDir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	for _, entry := range entries {
-		err = cmp.Or(err, os.Rename(filepath.Join(place, restoringDir, entry.Name()), filepath.Join(place, entry.Name())))
+		if to := filepath.Join(place, entry.Name()); wanted(entry.Name()) && !exists(to) {
+			err = cmp.Or(err, os.Rename(filepath.Join(place, restoringDir, entry.Name()), to))
+		}
 	}
 	return cmp.Or(err, durable.SyncDir(place))
 }
@@ -159,7 +180,7 @@ func hasShares(dir string) bool {
 	return slices.ContainsFunc(shareFiles(dir), func(name string) bool { return path.Ext(name) == ".json" })
 }
 
-func (h *Home) checkNoData() error {
+func (h *Home) checkDataHoldsOnly(allowed func(place, name string) bool) error {
 	places := h.dataPlaces()
 	for _, place := range places {
 		held, err := os.ReadDir(place)
@@ -167,12 +188,38 @@ func (h *Home) checkNoData() error {
 			return fmt.Errorf("%w; if it is a link, bring its disk back, or remove it", err)
 		}
 		for _, entry := range held {
-			if name := entry.Name(); name != restoringDir && name != lostAndFound && !slices.Contains(places, filepath.Join(place, name)) {
+			if name := entry.Name(); name != restoringDir && name != lostAndFound && !slices.Contains(places, filepath.Join(place, name)) && !allowed(place, name) {
 				return fmt.Errorf("%s is not empty, and may be newer than the backup; move it away first", h.Data())
 			}
 		}
 	}
 	return nil
+}
+
+// isRestored reports whether a file or a folder is, byte for byte, the one that was unpacked for its place.
+func isRestored(place, name string) bool {
+	held, heldErr := digests(place, name)
+	unpacked, unpackedErr := digests(filepath.Join(place, restoringDir), name)
+	return cmp.Or(heldErr, unpackedErr) == nil && maps.Equal(held, unpacked)
+}
+
+// digests returns that of each file at or under a name in a directory.
+func digests(dir, root string) (map[string]string, error) {
+	tree, sums := os.DirFS(dir), map[string]string{}
+	return sums, fs.WalkDir(tree, root, func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		file, err := tree.Open(name)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		sum := sha256.New()
+		_, err = io.Copy(sum, file)
+		sums[name] = string(sum.Sum(nil))
+		return err
+	})
 }
 
 // contradicts reports whether h has a file that another directory has not, byte for byte.
@@ -220,16 +267,21 @@ func copyFile(from, to string) error {
 	return durable.Replace(to, content, info.Mode().Perm())
 }
 
-// unpack puts a backup's data in one directory, and all its other files in another.
-func unpack(backup io.Reader, dir, data string) (err error) {
+// decompressing returns the tar archive in a backup, encrypted or not.
+func decompressing(backup io.Reader) (_ *zstd.Decoder, err error) {
 	buffered := bufio.NewReader(backup)
 	backup = buffered
 	if start, _ := buffered.Peek(len(ageHeader)); string(start) == ageHeader {
 		if backup, err = decrypting(buffered); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	plain, err := zstd.NewReader(backup)
+	return zstd.NewReader(backup)
+}
+
+// unpack puts a backup's data in one directory, and all its other files in another.
+func unpack(backup io.Reader, dir, data string) error {
+	plain, err := decompressing(backup)
 	if err != nil {
 		return err
 	}

@@ -17,10 +17,17 @@ type signature [ed25519.SignatureSize]byte
 type flight struct {
 	network record.Network
 	height  uint64
-	records record.Records
+	records record.Records // but for requests
+	tickets []*ticket
 	size    int
 	load    int // on the window
 	sent    time.Time
+
+	// heaviest is the most bytes that can have held it up: those in flight when it left, or the longest entry of a block since.
+	heaviest int
+	// longestGap is the longest that it has waited for any one block, as of the time of the last.
+	longestGap time.Duration
+	lastBlock  time.Time
 }
 
 // An Arrival is one of this validator's own batches, as it counted in a block.
@@ -34,40 +41,30 @@ func freshNonce() (nonce record.Nonce) {
 	return nonce
 }
 
-// send puts a batch's appeals in batches of their own, which are short enough to be demanded.
+// send adds requests to a batch. The urgent ones come first, and go in batches of their own, which are short enough to be demanded.
 //
 // They need no nonce to tell a retry from a replay. A block's replies are given after [Outbox.Applied]
 // has heard of it, so a retry that has missed them is signed for a later height.
-func (o *Outbox) send(batch *record.Batch) {
-	appeals, others := &record.Batch{From: batch.From, Height: batch.Height}, []record.Request(nil)
-	for _, r := range batch.Requests {
-		if r.Kind == record.Appeal && !o.takeDoubt(r) {
-			appeals.Requests = append(appeals.Requests, r)
+func (o *Outbox) send(batch *record.Batch, tickets ...*ticket) {
+	appeals := &record.Batch{From: batch.From, Height: batch.Height}
+	for _, t := range tickets {
+		if t.urgent {
+			appeals.Requests = append(appeals.Requests, t.Request)
 		} else {
-			others = append(others, r)
+			batch.Requests = append(batch.Requests, t.Request)
 		}
 	}
-	if appeals.Len() > 0 {
-		o.launch(appeals, maxAppealBytes, o.Demand)
+	urgent := appeals.Len()
+	if urgent > 0 {
+		o.launch(appeals, tickets[:urgent], maxAppealBytes, o.Demand)
 	}
-	if batch.Requests = others; batch.Len() > 0 {
-		o.launch(batch, record.MaxEntry, o.Append)
+	if batch.Len() > 0 {
+		o.launch(batch, tickets[urgent:], record.MaxEntry, o.Append)
 	}
 }
 
-// takeDoubt reports whether a copy of an appeal is not to be demanded, and forgets that copy.
-func (o *Outbox) takeDoubt(appeal record.Request) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	id := string(appeal.Signature)
-	copies := o.doubted[id]
-	if o.doubted[id]--; copies <= 1 {
-		delete(o.doubted, id)
-	}
-	return copies > 0
-}
-
-func (o *Outbox) launch(batch *record.Batch, maxBytes int, offer func(entry []byte) error) {
+// launch is given the ticket of each of a batch's requests.
+func (o *Outbox) launch(batch *record.Batch, tickets []*ticket, maxBytes int, offer func(entry []byte) error) {
 	o.mu.Lock()
 	network := o.Network
 	o.mu.Unlock()
@@ -76,14 +73,16 @@ func (o *Outbox) launch(batch *record.Batch, maxBytes int, offer func(entry []by
 	if len(entry) > maxBytes && batch.Len() > 1 {
 		rest := *batch
 		batch.Records, rest.Records = halve(batch.Records)
-		o.launch(batch, maxBytes, offer)
-		o.launch(&rest, maxBytes, offer)
+		first := len(batch.Requests)
+		o.launch(batch, tickets[:first], maxBytes, offer)
+		o.launch(&rest, tickets[first:], maxBytes, offer)
 		return
 	}
-	f := &flight{network: network, height: batch.Height, records: batch.Records, size: len(entry), sent: time.Now()}
+	f := &flight{network: network, height: batch.Height, records: batch.Records, tickets: tickets, size: len(entry), sent: time.Now()}
+	f.records.Requests, f.lastBlock = nil, f.sent
 	entries := [][]byte{entry}
 	if o.Rewrite != nil {
-		f.records, f.size = record.Records{Nonces: batch.Nonces}, 0
+		f.records, f.tickets, f.size = record.Records{Nonces: batch.Nonces}, nil, 0
 		entries = o.Rewrite(batch, sign)
 	}
 
@@ -92,7 +91,7 @@ func (o *Outbox) launch(batch *record.Batch, maxBytes int, offer func(entry []by
 	o.forget(id) // the very same batch may be on its way
 	o.flights[id] = f
 	o.inFlightBytes += f.size
-	f.load = o.window.load(f.records.Requests...)
+	f.load, f.heaviest = o.window.load(f.tickets...), o.inFlightBytes
 	o.window.used += f.load
 	if o.unheardSince.IsZero() {
 		o.unheardSince = f.sent
@@ -109,6 +108,19 @@ func (o *Outbox) launch(batch *record.Batch, maxBytes int, offer func(entry []by
 	}
 }
 
+// Weigh tells the outbox of a block's entries, whoever sent them. It must come before Applied tells of that block.
+func (o *Outbox) Weigh(entries [][]byte) {
+	longest := 0
+	for _, entry := range entries {
+		longest = max(longest, len(entry))
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, f := range o.flights {
+		f.heaviest = max(f.heaviest, longest)
+	}
+}
+
 // Applied tells the outbox that the node has applied the block at height, which
 // held these batches of its own, and whether the log is known to be far ahead.
 func (o *Outbox) Applied(height uint64, arrivals []Arrival, behind bool) {
@@ -116,11 +128,14 @@ func (o *Outbox) Applied(height uint64, arrivals []Arrival, behind bool) {
 	defer o.mu.Unlock()
 	o.height, o.behind, o.launching = height, behind, false
 	o.prompt = slices.ContainsFunc(arrivals, func(a Arrival) bool { return a.Batch.Height+1 == height && len(a.Batch.Shares) > 0 })
+	for _, f := range o.flights {
+		f.longestGap, f.lastBlock = max(f.longestGap, time.Since(f.lastBlock)), time.Now()
+	}
 	for _, a := range arrivals {
 		o.unheardSince = time.Time{}
 		f := o.forget(signature(a.Entry))
 		if f != nil {
-			o.window.learn(f, height)
+			o.window.landed(f, height)
 		}
 		if f != nil && o.Landed != nil {
 			o.Landed(time.Since(f.sent))
@@ -138,7 +153,7 @@ func (o *Outbox) Applied(height uint64, arrivals []Arrival, behind bool) {
 		}
 	}
 	o.recallBelow(max(height+1, Lifetime) - Lifetime)
-	if !o.due.IsZero() || len(o.waiting.Requests) > 0 {
+	if !o.due.IsZero() || o.ordinary.requests > 0 {
 		o.sendBy(time.Now())
 	}
 	o.nudge()
@@ -162,6 +177,9 @@ func (o *Outbox) recall(id signature) {
 			f.records.Shares = nil
 		}
 		o.add(f.records)
+		for _, t := range f.tickets {
+			o.enqueue(t)
+		}
 	}
 }
 

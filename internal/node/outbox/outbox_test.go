@@ -54,9 +54,18 @@ func (d *rig) demand(entry []byte) error {
 }
 
 // sent waits, and expects this many batches to have been appended.
-func (d *rig) sent(within time.Duration, want int) (arrivals []Arrival) {
+func (d *rig) sent(within time.Duration, want int) []Arrival {
 	d.Helper()
 	time.Sleep(within)
+	arrivals := d.taken()
+	if len(arrivals) != want {
+		d.Fatalf("%d batches were sent, want %d", len(arrivals), want)
+	}
+	return arrivals
+}
+
+// taken returns the batches that have been appended since it was last called.
+func (d *rig) taken() (arrivals []Arrival) {
 	synctest.Wait()
 	d.appending.Lock()
 	defer d.appending.Unlock()
@@ -67,9 +76,7 @@ func (d *rig) sent(within time.Duration, want int) (arrivals []Arrival) {
 		}
 		arrivals = append(arrivals, Arrival{entry, batch})
 	}
-	if d.appended = nil; len(arrivals) != want {
-		d.Fatalf("%d batches were sent, want %d", len(arrivals), want)
-	}
+	d.appended = nil
 	return arrivals
 }
 
@@ -96,9 +103,9 @@ func commit(ballot record.HearingID) record.Records {
 func TestAppealsAreDemandedInShortBatchesOfTheirOwn(t *testing.T) {
 	run(t, func(d *rig) {
 		d.Say(commit(1))
-		d.Carry(record.Request{Kind: record.Ask, Signature: make([]byte, ed25519.SignatureSize)})
+		d.Carry(d.Context(), record.Request{Kind: record.Ask, Signature: make([]byte, ed25519.SignatureSize)})
 		for _, size := range []int{maxAppealBytes, 10, 10} {
-			d.Carry(record.Request{Kind: record.Appeal, Signature: make([]byte, ed25519.SignatureSize), Body: make([]byte, size)})
+			d.Carry(d.Context(), record.Request{Kind: record.Appeal, Signature: make([]byte, ed25519.SignatureSize), Body: make([]byte, size)})
 		}
 		d.greet()
 		var requests []int
@@ -118,17 +125,17 @@ func appeal(key byte) record.Request {
 func TestFewDoubtedAppealsAreDemanded(t *testing.T) {
 	run(t, func(d *rig) {
 		for i := range 100 {
-			d.CarryDoubted(appeal(byte(i % 10)))
+			d.CarryDoubted(d.Context(), appeal(byte(i%10)))
 		}
-		d.Carry(appeal(10))
+		d.Carry(d.Context(), appeal(10))
 		d.greet()
 		sent := d.sent(doubtGap, 2)
 		if first, rest := sent[0].Batch.Requests, sent[1].Batch.Requests; d.demanded != 1 || len(first) != 2 || len(rest) != 99 || first[1].Signature[0] != 10 {
 			t.Errorf("%d batches were demanded, of %d and %d appeals", d.demanded, len(first), len(rest))
 		}
-		d.CarryDoubted(appeal(1))
-		if d.sent(time.Minute, 1); d.demanded != 2 || len(d.doubted) > 0 {
-			t.Errorf("later, %d were demanded, and %d are remembered", d.demanded, len(d.doubted))
+		d.CarryDoubted(d.Context(), appeal(1))
+		if d.sent(time.Minute, 1); d.demanded != 2 || d.ordinary.requests > 0 {
+			t.Errorf("later, %d were demanded, and %d are remembered", d.demanded, d.ordinary.requests)
 		}
 	})
 }
@@ -138,7 +145,7 @@ func TestAPartysRepeatedAppealsOfOneQuestionAreDoubted(t *testing.T) {
 		carry := func(key byte, app, question string) {
 			r := appeal(key)
 			r.App, r.Subject = app, question
-			d.Carry(r)
+			d.Carry(d.Context(), r)
 		}
 		first, second := record.QuestionID{0xab}.String(), record.QuestionID{0xcd}.String()
 		for i := range byte(100) {
@@ -273,7 +280,7 @@ func TestRequestsAreBoundedAndSplit(t *testing.T) {
 	run(t, func(d *rig) {
 		greeting := d.sent(time.Second, 1)
 		carried := 0
-		for d.Carry(record.Request{Signature: make([]byte, ed25519.SignatureSize), Key: string(rune('a' + carried)), Body: make([]byte, record.MaxPolicies)}) == nil {
+		for d.Carry(d.Context(), record.Request{Signature: make([]byte, ed25519.SignatureSize), Key: string(rune('a' + carried)), Body: make([]byte, record.MaxPolicies)}) == nil {
 			carried++
 		}
 		d.block(greeting...)
@@ -374,7 +381,7 @@ func TestABurstOfRequestsLeavesNoFasterThanTheLogTakesIt(t *testing.T) {
 	run(t, func(d *rig) {
 		const burst = 900
 		for i := range burst {
-			d.Carry(record.Request{Kind: record.Ask, Until: int64(i), Signature: make([]byte, ed25519.SignatureSize), Body: make([]byte, 1000)})
+			d.Carry(d.Context(), record.Request{Kind: record.Ask, Until: int64(i), Signature: make([]byte, ed25519.SignatureSize), Body: make([]byte, 1000)})
 		}
 		d.greet()
 		first := d.sent(time.Second, 1)[0]

@@ -88,10 +88,23 @@ func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
 		}
 		return agreed.Recovery, err
 	}
+	if err := r.doubtWebhooks(agreed); err != nil {
+		return agreed.Recovery, err
+	}
 	if err := r.Finish(ctx, agreed); err != nil || r.AcceptLoss || agreed.Planned {
 		return agreed.Recovery, err
 	}
 	return agreed.Recovery, r.spareWebhooks(agreed.Time)
+}
+
+// doubtWebhooks keeps the webhooks from being spared, unless this node is known to hold every block that they posted from.
+// The operator's word cannot show that. It comes before [Run.Finish], which makes any mark the newest.
+func (r *Run) doubtWebhooks(p Plan) error {
+	holdsItsBlocks := slices.ContainsFunc(p.Posted, func(h order.Holding) bool { return h.Member == r.Log.Self && h.Signed <= h.Height+1 })
+	if p.Planned || holdsItsBlocks && order.IsNewest(r.Home.MarkFile()) {
+		return nil
+	}
+	return webhook.DoubtCursors(r.Home.WebhooksFile())
 }
 
 // spareWebhooks passes on the operator's word that the recovery of this time has lost nothing.

@@ -57,9 +57,12 @@ type Asker struct {
 	Turn time.Duration
 	// Trickle is how many heights and results the donors may give in a round, and still be of no help.
 	Trickle int
-	// KeepRecords is how far back vote records are wanted.
+	// KeepRecords is how far back from the log's date vote records are wanted.
 	KeepRecords time.Duration
-	// Began, unless it is zero, is the time from which that is counted, however long the transfer takes.
+	// AlsoSince, unless it is zero, is a date from which they are wanted however old.
+	AlsoSince time.Time
+	// Began, or else the present, stands in for the log's date until a transfer has proved that. It only
+	// says what to ask for. Whatever does not come is marked as lacking, and is given up by the log's date alone.
 	Began time.Time
 	// Recovered returns the height up to which a recovery may have left the history on one disk.
 	Recovered func() uint64
@@ -80,12 +83,17 @@ type Asker struct {
 func (a *Asker) Fetch(ctx context.Context, least func() uint64) (*Snapshot, error) {
 	a.slow, a.recorded, a.empty, a.haste = map[int]bool{}, map[int]uint64{}, map[int]bool{}, firstHaste
 	a.givenBy = map[int]int{}
+	had, err := a.Store.LastSealed()
+	if err != nil {
+		return nil, err
+	}
 	for turn := 0; least() > 0; turn++ {
 		donor := a.Donors[turn%len(a.Donors)]
 		snapshot, err := a.takeTurn(ctx, donor, least())
 		a.givenBy[donor] = a.given
 		if err == nil {
-			return snapshot, nil
+			_, err = a.nextLacking(had + 1)
+			return snapshot, err
 		}
 		a.Logger.Info("no snapshot yet", "donor", donor, "reason", err)
 		select {
@@ -128,7 +136,7 @@ func (a *Asker) takeTurn(ctx context.Context, donor int, least uint64) (*Snapsho
 	}
 	defer t.link.Close()
 	delete(a.empty, donor)
-	t.want = want{After: t.last.Height, Least: least, Since: a.since()}
+	t.want = want{After: t.last.Height, Least: least, Since: a.since(cmp.Or(a.Began, time.Now()))}
 	snapshot, err := t.run()
 	if err != nil && context.Cause(ctx) == errTurnEnd {
 		a.noteSlow(t)
@@ -137,7 +145,21 @@ func (a *Asker) takeTurn(ctx context.Context, donor int, least uint64) (*Snapsho
 	return snapshot, err
 }
 
-func (a *Asker) since() int64 { return cmp.Or(a.Began, time.Now()).Add(-a.KeepRecords).UnixMilli() }
+// since returns the date of the oldest vote records that are wanted at a time.
+func (a *Asker) since(now time.Time) int64 {
+	kept := now.Add(-a.KeepRecords)
+	return min(kept.UnixMilli(), cmp.Or(a.AlsoSince, kept).UnixMilli())
+}
+
+// sinceByLog is since, at the date of the newest sealed height in the store.
+func (a *Asker) sinceByLog() (int64, error) {
+	height, err := a.Store.LastSealed()
+	if err != nil || height == 0 {
+		return 0, err
+	}
+	newest, err := a.Store.Level(height)
+	return a.since(time.UnixMilli(newest.Total.Unix)), err
+}
 
 // noteSlow lengthens the turns once an honest donor must have found them short.
 func (a *Asker) noteSlow(t *transfer) {

@@ -31,8 +31,8 @@ func (t *transfer) readLevel(l *level) error {
 		return err
 	}
 	recorded := l.Recorded == l.Height
-	lacking := t.lacks(l) && l.Total.Unix >= t.want.Since
-	if lacking && !t.excused(l) {
+	lacking := t.lacks(l)
+	if lacking && l.Total.Unix >= t.want.Since && !t.excused(l) {
 		return errUnrecorded
 	}
 	if err := t.readNotices(l); err != nil {

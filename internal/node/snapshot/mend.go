@@ -46,13 +46,17 @@ func (a *Asker) mendFrom(ctx context.Context, donor int) error {
 
 // nextLacking forgets, on its way, the heights whose records are too old to be wanted.
 func (a *Asker) nextLacking(from uint64) (uint64, error) {
+	since, err := a.sinceByLog()
+	if err != nil {
+		return 0, err
+	}
 	for {
 		height, err := a.Store.NextLacking(from)
 		if err != nil || height == 0 {
 			return 0, err
 		}
 		level, err := a.Store.Level(height)
-		if err != nil || level.Total.Unix >= a.since() {
+		if err != nil || level.Total.Unix >= since {
 			return height, err
 		}
 		if err := a.Store.ForgetLack(height); err != nil {
@@ -73,7 +77,7 @@ func (t *transfer) mend(ctx context.Context, height uint64) (next uint64, err er
 		return 0, err
 	}
 	defer t.link.Close()
-	t.want = want{After: before, Since: t.since()}
+	t.want = want{After: before}
 	if err := t.link.Write(record.Encode(t.want)); err != nil {
 		return 0, err
 	}

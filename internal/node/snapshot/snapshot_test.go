@@ -527,3 +527,16 @@ func FuzzFrames(f *testing.F) {
 		p.rescue(p.asker(p.open(vfs.NewCrashableMem()), liar, peer{Donor: donor}), 0)
 	})
 }
+
+// The asker's clock is a month ahead, so it asks for no records at all. By the log's date, those from the third height on are still kept.
+func TestAClockThatIsAheadCostsNoRecords(t *testing.T) {
+	p := newPast(t)
+	a := p.asker(p.open(vfs.NewCrashableMem()), peer{Donor: p.donor()})
+	a.KeepRecords, a.Began = 2*time.Millisecond, time.UnixMilli(epoch).AddDate(0, 1, 0)
+	got, third := p.fetch(a), p.blocks[2].Level.Height
+	if height, _ := a.Store.NextLacking(0); height != third {
+		t.Fatalf("it seeks the records from height %d, want %d", height, third)
+	}
+	p.must(a.Mend(t.Context()))
+	p.holds(a, got, third)
+}

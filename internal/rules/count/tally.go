@@ -51,6 +51,7 @@ type Tally struct {
 	Needs      ballot.Ladder // the rungs on which they would
 	NeedsSure  bool
 	Ladders    *ballot.Ladders
+	Premature  bool // see [Tally.AwaitNews]
 	Revealed   int
 	SameRuling int // of those, the seats that have the ruling of those who agree
 }
@@ -66,6 +67,15 @@ func (t Tally) Ended() Tally {
 // Await holds open a count that passes, for the sake of some seats that are not yet enough. That only delays it.
 func (t *Tally) Await(what State, leading ballot.Set) {
 	t.State, t.ifEnded, t.Leading = what, t.State, leading
+}
+
+// AwaitNews holds open a count in which nothing passes, since so many more votes could still show something. That only delays it.
+func (t *Tally) AwaitNews(leading ballot.Set, votes int) {
+	t.Premature = true
+	if t.State != Open {
+		t.Await(Open, leading)
+		t.waitFor(votes)
+	}
 }
 
 // Lacks returns how many more seats an undecided count needs. One whose bar is reached lacks a seat of another operator or family.

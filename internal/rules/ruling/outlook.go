@@ -28,6 +28,21 @@ func (f Form) Foresee(vote []Voice, appeal bool) Outlook {
 	return Outlook{Event: h.event, Settled: allHeard || h.pinned(sites)}
 }
 
+// Pinning returns what the sites say that settle a vote in a first hearing, whatever the others say. It is nil if none do.
+func (f Form) Pinning(vote []Voice) []Statement {
+	h := f.hear(vote, nil, make([]Voice, 0, usualSites))
+	for _, v := range h.left {
+		if v.Kind != Speaks {
+			continue
+		}
+		h.event = v.Statements[0]
+		if isAlone := len(h.left) == 1 && h.quorum == 1; isAlone || h.pinned(len(h.left)) {
+			return v.Statements
+		}
+	}
+	return nil
+}
+
 // pinned reports whether so many of some sites say just the event that they hold every rank which counts.
 func (h hearing) pinned(sites int) bool {
 	same := count(h.left, func(v Voice) bool { return len(v.Statements) == 1 && v.Statements[0].compare(h.event) == 0 })

@@ -153,7 +153,7 @@ func (o *outline) write(headline string, lines []line) string {
 	text.Grow(size)
 	text.WriteString(headline)
 	for _, l := range lines {
-		if l.size() > 0 && string(o.textOf(l)) == headline {
+		if isAtTop := text.Len() == len(headline); isAtTop && l.size() > 0 && string(o.textOf(l)) == headline { // Further down, it names a section or is a value.
 			continue
 		}
 		if text.Len() > 0 {

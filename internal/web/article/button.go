@@ -49,15 +49,16 @@ func standsAlone(button *html.Node) bool {
 
 // neighboursOf passes over spaces and comments.
 func neighboursOf(n *html.Node) (before, after *html.Node) {
-	isBlank := func(n *html.Node) bool {
-		return n != nil && (n.Type == html.CommentNode || strings.TrimSpace(n.Data) == "")
-	}
 	before, after = n.PrevSibling, n.NextSibling
-	for isBlank(before) {
+	for isSpace(before) {
 		before = before.PrevSibling
 	}
-	for isBlank(after) {
+	for isSpace(after) {
 		after = after.NextSibling
 	}
 	return before, after
+}
+
+func isSpace(n *html.Node) bool {
+	return n != nil && (n.Type == html.CommentNode || strings.TrimSpace(n.Data) == "")
 }

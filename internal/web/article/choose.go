@@ -40,7 +40,7 @@ func (o *outline) choose() []line {
 	}
 	var chosen []line
 	for i, l := range o.lines {
-		isFigures := l.in&inRow != 0 && 2*l.linked < l.size() && whole.own != 0 && whole.holds(i)
+		isFigures := l.in&(inRow|inRoleRow) == inRow && 2*l.linked < l.size() && whole.own != 0 && whole.holds(i)
 		if (body.holds(i) || isFigures) && o.belongs(l, sure) || (i < body.to || whole.own != 0 && whole.holds(i)) && o.isBanner(l) {
 			chosen = append(chosen, l)
 		}
@@ -133,7 +133,7 @@ func (o *outline) belongs(l line, sure bool) bool {
 	case around&inArticle != 0 && l.timed > 0 && l.size() <= maxStamp:
 		return true // An entry of a live blog may have its time in a footer, or beside its author.
 	case around&aside != 0:
-		return around&(inArticle|furniture) == inArticle && l.in&inRow != 0 && l.linked == 0 // a box of facts
+		return around&(inArticle|furniture) == inArticle && l.in&(inRow|inRoleRow) == inRow && l.linked == 0 // a box of facts
 	case sure && around&trimming != 0 && l.in&(inRow|inPre) == 0:
 		return false
 	case l.isStamp:

@@ -24,6 +24,7 @@ type compound struct {
 // compiled is what a compound is on any page.
 type compiled struct {
 	tests             []test // nil if it is not understood
+	specificity       cascadia.Specificity
 	isOfPseudoElement bool
 }
 
@@ -68,7 +69,7 @@ func compileCompound(text string) compiled {
 	if err != nil || parsed.PseudoElement() != "" {
 		return compiled{isOfPseudoElement: err == nil}
 	}
-	return compiled{tests: testsOf(parsed.String(), maxInner)}
+	return compiled{tests: testsOf(parsed.String(), maxInner), specificity: parsed.Specificity()}
 }
 
 // testsOf takes a compound as cascadia writes it. It returns nil unless every part is understood.

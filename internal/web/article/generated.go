@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
+
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 // An edge is where a style can add text: an element's ::before or its ::after.
@@ -17,14 +19,27 @@ type edge struct {
 }
 
 type generated struct {
-	text     string
-	isUnsure bool // rules differ on it, and there is no cascade to choose among them
-	isStated bool // some rule gives its content
-	isApart  bool // some rule sets it apart from the text beside it
+	text       string
+	isUnsure   bool      // rules differ on it, and there is no cascade to choose among them
+	isStated   bool      // some rule gives its content
+	isApart    bool      // some rule sets it apart from the text beside it
+	isDrawn    bool      // some rule gives it a text, even one that tells nothing
+	mayBe      signKinds // by some rule
+	mayInherit signKinds // from the variables that it reads
+	isCount    bool      // it is the value that a style gives a counter
 }
 
 // onlyApart stands for the content of a rule that gives none, but sets apart what another gives.
 const onlyApart = "apart"
+
+// maybe goes before that of a rule which draws a sign on only some screens, or takes it from its own variable.
+const maybe = "maybe "
+
+// These stand for a counter, and for one that its own rule gives a value.
+const aCounter, aCount = "counter", "count"
+
+// onlyInherited are the signs that count only where their variable is set. A set of icons has them all, and would garble every icon's line.
+const onlyInherited = tickSign | endsFigure | endingMinus
 
 // In bytes.
 const (
@@ -36,14 +51,27 @@ var (
 	pseudoElement = regexp.MustCompile(`(?i)::?(before|after)\s*(,|$)`)
 	onlyInUse     = regexp.MustCompile(`:(hover|focus|active)`)
 	contentPart   = regexp.MustCompile(`"((?:[^"\\]|\\.)*)"|'((?:[^'\\]|\\.)*)'|attr\( ?([\w-]+) ?\)|[\w-]+\([^)]*\)|/.*`)
+	cssString     = regexp.MustCompile(`"[^"]*"|'[^']*'`)
 	cssEscape     = regexp.MustCompile(`\\([[:xdigit:]]{1,6} ?|.)`)
 )
 
 // generated returns the content that a style shows, or "" if it has no say in that.
-func (s style) generated() string {
+func (s style) generated(onEveryScreen bool) string {
 	switch {
-	case s.mayHide() || len(s.content) > maxContent || strings.Contains(s.content, "counter"):
+	case s.named&tickSign != 0 && strings.Contains(s.content, "var(") && !s.mayHide():
+		return maybe + `"✓"`
+	case s.named&(endsFigure|endingMinus) != 0 && strings.Contains(s.content, "var(") && !s.mayHide():
+		return maybe + `"%" ` + s.content
+	case !onEveryScreen && len(s.content) <= maxContent && (quotedSigns(s.content) != 0 && !s.isApart || quotedSigns(s.content)&tickSign != 0):
+		return maybe + s.content
+	case !onEveryScreen:
+		return ""
+	case s.mayHide() || s.size == speck || len(s.content) > maxContent:
 		return "none"
+	case strings.Contains(s.content, "counter") && s.counts:
+		return aCount
+	case strings.Contains(s.content, "counter"):
+		return aCounter
 	case s.content != "" && s.isApart:
 		return `" " ` + s.content + ` " "`
 	case s.isApart:
@@ -60,12 +88,22 @@ func (m *matcher) generate(r rule) {
 	for _, part := range parts {
 		part[1] = cssEscape.ReplaceAllStringFunc(part[1]+part[2], unescape)
 	}
+	var named, read signKinds // that it may draw, though its text is not known; that its variables may hold
+	if strings.Contains(r.content, "var(") {
+		read = m.signsReadBy(r.content)
+		named = quotedSigns(r.content) | read&^onlyInherited
+	}
 	for selector := range splitOutsideBrackets(r.selectors, ",") {
 		suffix := pseudoElement.FindStringSubmatch(selector)
 		if suffix == nil || onlyInUse.MatchString(selector) {
 			continue
 		}
-		m.each(strings.TrimSuffix(selector, suffix[0]), func(n *html.Node) {
+		selector = strings.TrimSuffix(selector, suffix[0])
+		if strings.TrimSpace(selector) != "" && strings.TrimRight(selector, " >+~") != selector {
+			selector += "*"
+		}
+		m.hasGuessed = false
+		m.each(selector, func(n *html.Node) {
 			m.steps += len(parts) * (len(n.Attr) + maxContent/bytesInAStep)
 			var text string
 			for _, part := range parts {
@@ -80,11 +118,27 @@ func (m *matcher) generate(r rule) {
 				m.generated[at] = other
 				return
 			}
-			isUnsure := other.isUnsure || m.isSpent() || other.isStated && strings.TrimSpace(other.text) != strings.TrimSpace(text)
-			if !isTelling(text) {
-				text = other.text
+			hidden := named
+			if strings.HasPrefix(r.content, maybe) {
+				hidden, text = hidden|signsIn(text)|quotedSigns(r.content)&minusSign, ""
+				if hidden == 0 {
+					return
+				}
 			}
-			m.generated[at] = generated{text: text, isUnsure: isUnsure, isStated: true, isApart: other.isApart || strings.HasSuffix(text, " ")}
+			isUnsure := other.isUnsure || hidden != 0 || m.hasGuessed || m.isSpent() || other.isStated && strings.TrimSpace(other.text) != strings.TrimSpace(text)
+			g := generated{
+				text: other.text, isUnsure: isUnsure, isStated: true, isApart: other.isApart,
+				isDrawn: other.isDrawn || text != "", mayBe: other.mayBe | hidden | signsIn(text),
+				mayInherit: other.mayInherit | read,
+				isCount:    other.isCount || r.content == aCount || r.content == aCounter && m.inlineStyleOf(n).counts && n.FirstChild == nil,
+			}
+			if isUnsure && strings.ContainsAny(text, drawnCrosses) {
+				g.mayBe |= tickSign
+			}
+			if isTelling(text) || hidden != 0 {
+				g.text, g.isApart = text, g.isApart || strings.TrimRightFunc(text, unicode.IsSpace) != text
+			}
+			m.generated[at] = g
 		})
 	}
 }
@@ -96,8 +150,26 @@ func unescape(escape string) string {
 	return escape[1:]
 }
 
+// quotedSigns returns those in the strings of a value of CSS.
+func quotedSigns(value string) (kinds signKinds) {
+	if !strings.ContainsAny(value, `"'`) {
+		return 0
+	}
+	for _, quoted := range cssString.FindAllString(value, -1) {
+		kinds |= signsIn(cssEscape.ReplaceAllStringFunc(quoted[1:len(quoted)-1], unescape))
+	}
+	return kinds
+}
+
+func (t *tree) isDrawnOn(n *html.Node) bool {
+	return t.generated[edge{n, false}].isDrawn || t.generated[edge{n, true}].isDrawn
+}
+
+// drawnCrosses are those of Font Awesome, and the signs that pass for one.
+const drawnCrosses = "\uf00d\uf057×✕✖"
+
 // signs change what a figure or a line says.
-const signs = "-−–+±<>≤≥~.,%°()$€£✓✔✗✘☑☐☒✅❌▲▼"
+const signs = source.Dashes + "+±<>≤≥~.,%°()$€£✓✔✗✘☑☐☒✅❌▲▼"
 
 func isTelling(text string) bool {
 	return strings.ContainsAny(text, signs) || strings.ContainsFunc(text, isInWord)
@@ -106,15 +178,39 @@ func isTelling(text string) bool {
 // writeGenerated believes a sign that all rules agree on. Words may only object, since a rule may be for a state that the page is not in.
 func (s *sifter) writeGenerated(at edge, in setting) {
 	g := s.tree.generated[at]
-	mayBeMinus := !at.isAfter && strings.TrimRight(g.text, "-−–") != g.text
+	if g.mayInherit&tickSign != 0 && in&namesTick != 0 {
+		g.mayBe, g.isUnsure = g.mayBe|tickSign, true
+	}
+	if g.mayInherit&(endsFigure|endingMinus) != 0 && in&namesEnding != 0 {
+		g.mayBe, g.isUnsure = g.mayBe|endsFigure, true
+	}
+	if g.isCount && in&(unseen|doubted) == 0 {
+		s.line.in |= garbled
+	}
+	if !g.isDrawn && g.mayBe == 0 || in&unseen != 0 {
+		return
+	}
+	isApart := g.mayBe&minusSign != 0 && (g.isApart || s.tree.roomBy(at.node, roomWithin) != noRoom)
+	wouldTouch := isApart && !at.isAfter && strings.TrimRightFunc(g.text, unicode.IsSpace) == g.text
 	switch {
-	case g.text == "" || in&unseen != 0:
 	case strings.ContainsFunc(g.text, unicode.IsLetter):
 		s.write(g.text, in|doubted)
-	case at.node.DataAtom == atom.Li && strings.Trim(g.text, "-–+> ") == "": // a bullet
-	case mayBeMinus && (g.isUnsure || g.isApart):
-		s.followsUnread = true
-	case !g.isUnsure:
+	case at.node.DataAtom == atom.Li && strings.Trim(g.text, "-–+> ") == "":
+		if isApart && g.mayBe&tickSign == 0 {
+			return // a bullet
+		}
+	case g.text != "" && !g.isUnsure && !wouldTouch:
 		s.write(g.text, in)
+		return
+	}
+	if in&doubted == 0 { // What is left out may sign a figure, or part two.
+		if !g.isUnsure || g.isApart { // a chevron
+			g.mayBe &^= boundSign
+		}
+		if g.isApart { // which folds a section
+			g.mayBe &^= endingMinus
+		}
+		s.joint = max(s.joint, maybeGap)
+		s.leaveOut(g.mayBe)
 	}
 }

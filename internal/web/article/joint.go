@@ -35,7 +35,7 @@ func (s *sifter) jointsOf(n *html.Node, own setting) (before, after joint) {
 	if style.isApart {
 		before = gap
 	}
-	switch n.DataAtom {
+	switch inlineTag(n) {
 	case atom.Time:
 		return gap, wideGap
 	case atom.Span: // One that is bare is there for a sheet to style.
@@ -43,10 +43,12 @@ func (s *sifter) jointsOf(n *html.Node, own setting) (before, after joint) {
 			return noJoint, noJoint
 		}
 		return before, wideGap
-	case atom.B, atom.Strong, atom.I, atom.Em, atom.U, atom.Mark, atom.Wbr, atom.Font, atom.Ins, atom.Del, atom.S, atom.Strike:
+	case atom.B, atom.Strong, atom.I, atom.Em, atom.U, atom.Mark, atom.Wbr, atom.Font, atom.Ins, atom.Del, atom.S, atom.Strike, atom.Nobr, atom.Bdi:
 		if isOnlyFace { // as where an editor has mended half of a figure
 			return noJoint, noJoint
 		}
+		fallthrough
+	case atom.Abbr, atom.Data, atom.Output, atom.Code, atom.Tt, atom.Var, atom.Cite: // These hold a thing of their own, such as a footnote's mark.
 		if n.FirstChild != nil { // or it is an icon
 			return before, before
 		}
@@ -54,8 +56,21 @@ func (s *sifter) jointsOf(n *html.Node, own setting) (before, after joint) {
 	return gap, gap
 }
 
+// inlineTag returns a known tag for one that a browser gives no style: a word processor's, or a page's own.
+func inlineTag(n *html.Node) atom.Atom {
+	switch {
+	case n.DataAtom != 0:
+	case wordProcessors.MatchString(n.Data):
+		return atom.Font
+	case strings.Contains(n.Data, "-"), strings.Contains(n.Data, ":") && !strings.HasPrefix(n.Data, "m"): // MathML's may have a prefix.
+		return atom.Span
+	}
+	return n.DataAtom
+}
+
 var (
 	faceAttributes = wordSet("style lang dir color face datetime cite")
+	wordProcessors = regexp.MustCompile(`^(o|w|st\d):`)
 	fraction       = regexp.MustCompile(`^\d{1,2}[/⁄]\d`)
 )
 
@@ -80,15 +95,21 @@ func (s *sifter) jointBefore(next string) joint {
 	const marks = leadingSigns + points
 	figuresMeet := unicode.IsDigit(last) && unicode.IsDigit(first)
 	meetsMark := unicode.IsDigit(first) && strings.ContainsRune(marks, last) || unicode.IsDigit(last) && len(next) > 1 && strings.ContainsRune(marks, first) && isDigit(next[1])
-	switch {
-	case !figuresMeet && !meetsMark:
-	case figuresMeet && s.tree.hasRoomAt(s.edges):
-		return max(s.joint, maybeGap) // Another rule may undo the room, so it only bears out a gap in the markup.
-	case s.tree.hasRoomAt(s.edges):
+	if !figuresMeet && !meetsMark {
+		return s.joint
+	}
+	switch room := s.tree.roomAt(s.edges); {
+	case room == maybeRoom:
+		return maybeApart
+	case room == sureRoom && figuresMeet:
+		return max(s.joint, maybeGap) // It may only space one figure's digits, so it only bears out a gap in the markup.
+	case room == sureRoom:
 		if strings.ContainsRune(leadingSigns, first) || strings.ContainsRune(leadingSigns, last) && unicode.IsDigit(beforeLast) {
 			return sureGap
 		}
 		return maybeApart
+	case figuresMeet && (s.joint == noJoint || s.isOneRun()) && s.tree.mayPart(s.edges, s.isOneRun()):
+		return maybeGap
 	case !figuresMeet || s.joint != wideGap || s.isBetweenScores():
 	case s.isOneRun():
 		return noJoint

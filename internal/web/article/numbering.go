@@ -58,9 +58,12 @@ func (c *numbering) skipTo(stated string) {
 }
 
 // markerOf returns what stands before the next item. A Roman number is written in figures.
-func (c *numbering) markerOf(item *html.Node) marker {
+func (c *numbering) markerOf(item *html.Node, in setting) marker {
 	const letters = 26
 	c.skipTo(attribute(item, "value"))
+	if in&recounted != 0 {
+		c.guesses++
+	}
 	n := c.next
 	c.next += c.step
 	m := marker{text: strconv.Itoa(n) + ". "}

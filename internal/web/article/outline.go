@@ -73,7 +73,10 @@ type line struct {
 func (l line) size() int { return l.to - l.from }
 
 // isLink reports whether a line does little but lead elsewhere.
-func (l line) isLink() bool { return 4*l.linked > 3*l.size() && l.in&(inRow|inPre) == 0 }
+func (l line) isLink() bool {
+	mayBeTeaser := l.in&inRoleRow != 0 && l.linked > longestName
+	return 4*l.linked > 3*l.size() && (l.in&(inRow|inPre) == 0 || mayBeTeaser)
+}
 
 func (l line) isButton() bool { return l.in&inButton != 0 }
 

@@ -43,6 +43,7 @@ const (
 	inTime
 	inList
 	inRow
+	inRoleRow // which only a role makes one, so that it may be a post or a teaser
 	inPre
 	inQuote
 	spaced   // its spaces are shown as they are
@@ -55,33 +56,35 @@ const (
 	mayBeClutter  // likewise, an advert or a menu
 
 	// These are only marks on a tree.
-	ignored   // by the template
-	dating    // it states the publication, says the template
-	forced    // into sight by a style, though it is removed
-	shown     // no style's mark counts on it
-	absent    // it may take no room, as with display:none
-	displayed // some style gives it room, on some screen
-	raised    // above the line
-	unlisted  // its items have no numbers
+	ignored     // by the template
+	dating      // it states the publication, says the template
+	forced      // into sight by a style, though it is removed
+	shown       // no style's mark counts on it
+	absent      // it may take no room, as with display:none
+	displayed   // some style gives it room, on some screen
+	raised      // above the line
+	unlisted    // its items have no numbers
+	ticked      // a style may give its items a tick or a cross for a bullet
+	recounted   // a style may give its items other numbers
+	namesTick   // a variable may hold a tick or a cross
+	namesEnding // likewise, a sign that may follow a figure
+	collapsed   // by its visibility
+	lined       // its ends of lines are shown
 
 	speck          // its font may be too small to see
 	sized          // a style gives its font a size that can be read
 	sizedByRoot    // so does this, unless the root's is a speck
 	sizedOtherwise // as by its parent's
 	holdsLegible   // its font is a speck, but not that of all within it
-
-	roomBefore
-	roomAfter
-	roomWithin // between its children
 )
 
 const (
-	layout   = spaced | absent | raised | unlisted | inSymbol
+	layout   = spaced | absent | raised | unlisted | inSymbol | collapsed | lined | mayMark
+	mayMark  = ticked | recounted | namesTick | namesEnding // These count on any screen.
 	sizes    = speck | sized | sizedByRoot | sizedOtherwise
-	room     = roomBefore | roomAfter | roomWithin
-	onDemand = displayed | room | sizes&^speck // so many rules give these that they are matched only where they matter
-	aside    = comments | furniture | clutter  // all that stands beside an article
-	dropped  = comments | advert | navigation  // the part of that which cannot even object
+	onDemand = displayed | sizes&^speck       // so many rules give these that they are matched only where they matter
+	aside    = comments | furniture | clutter // all that stands beside an article
+	dropped  = comments | advert | navigation // the part of that which cannot even object
 
 	mayBeDropped = mayBeComments | mayBeClutter
 )
@@ -113,20 +116,25 @@ func settingOfStyle(style style) setting {
 	case style.absent || style.struck:
 		return removed | style.marks()&absent
 	case style.mayHide():
-		return doubted
+		return doubted | style.layout&collapsed
 	}
 	return style.marks() & layout
 }
 
 // settingOf returns what an element and its marks say of it.
 func (s *sifter) settingOf(n *html.Node) (own setting, more extras) {
-	tag, marks := n.DataAtom, s.marks[n]
+	tag, marks := s.actingTag(n), s.marks[n]
 	isMuted, isIcon, holdsFacts := false, tag == atom.I, false
 	for _, a := range n.Attr {
+		if tag == n.DataAtom && (strings.HasPrefix(a.Key, "aria-col") || strings.HasPrefix(a.Key, "aria-row")) {
+			continue // A browser sets out a real cell without them.
+		}
 		switch a.Key {
-		case "rowspan":
+		case "rowspan", "aria-rowspan":
 			more.size.rows = rowsOf(a.Val)
-		case "colspan":
+		case "aria-colindex":
+			more.size.place = spanOf(a.Val, maxColumns)
+		case "colspan", "aria-colspan":
 			more.size.columns = spanOf(a.Val, maxColumns)
 		case "alt":
 			more.alt = a.Val
@@ -143,7 +151,7 @@ func (s *sifter) settingOf(n *html.Node) (own setting, more extras) {
 			own |= settingOfRole[a.Val]
 		case "href":
 			more.href = a.Val
-			if tag == atom.A && !strings.HasPrefix(a.Val, "#") {
+			if n.DataAtom == atom.A && !strings.HasPrefix(a.Val, "#") {
 				own |= inLink
 			}
 		case "itemtype":
@@ -203,6 +211,9 @@ func (s *sifter) settingOf(n *html.Node) (own setting, more extras) {
 		own = own&^(clutter|advert|trimming|picture) | settingOfTag(tag)
 	default:
 		own |= settingOfTag(tag)
+	}
+	if tag == atom.Tr && n.DataAtom != atom.Tr {
+		own |= inRoleRow | settingOfTag(n.DataAtom)
 	}
 	return withMarks(own, marks), more
 }

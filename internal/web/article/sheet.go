@@ -19,13 +19,18 @@ import (
 type Sheet struct {
 	rules   []rule
 	Imports []string // the addresses of further sheets, as it gives them
+
+	variables []variable
 }
 
 // Bulk returns about how much memory a sheet takes, in bytes.
 func (s Sheet) Bulk() (bytes int) {
-	const overhead = 32
+	const overhead = 48
 	for _, r := range s.rules {
 		bytes += overhead + len(r.selectors) + len(r.content)
+	}
+	for _, v := range s.variables {
+		bytes += overhead + len(v.name) + len(v.value) + len(v.selectors)
 	}
 	for _, address := range s.Imports {
 		bytes += overhead + len(address)
@@ -37,6 +42,8 @@ type rule struct {
 	selectors string
 	marks     setting
 	content   string // that it gives a ::before or an ::after, as CSS writes it
+	room      spacing
+	isLayered bool
 }
 
 // A block is an open rule of a sheet.
@@ -45,6 +52,8 @@ type block struct {
 	applies   bool   // on every screen
 	style     style
 	marks     setting // of the blocks within it that have its selectors
+	room      spacing // likewise
+	isLayered bool
 }
 
 // maxNested bounds what a nested rule repeats of its parent's selectors, in bytes.
@@ -56,22 +65,33 @@ func ParseSheet(text string) (s Sheet) {
 	closeBlock := func() {
 		closed := open[len(open)-1]
 		open = open[:max(len(open)-1, 1)]
-		if content := closed.style.generated(); closed.applies && content != "" && len(closed.selectors) <= maxGenerating && pseudoElement.MatchString(closed.selectors) {
+		if content := closed.style.generated(closed.applies); content != "" && len(closed.selectors) <= maxGenerating && pseudoElement.MatchString(closed.selectors) {
 			s.rules = append(s.rules, rule{selectors: closed.selectors, content: content})
 		}
-		marks := closed.marks
+		if quotedSigns(closed.style.content)&tickSign != 0 && strings.Contains(closed.selectors, "::marker") {
+			s.rules = append(s.rules, rule{selectors: strings.ReplaceAll(closed.selectors, "::marker", ":is(li)"), marks: ticked})
+		}
+		for _, v := range closed.style.variables {
+			if len(closed.selectors) <= maxGenerating && !strings.HasSuffix(closed.selectors, "%") { // A keyframe's "12.5%" names no class.
+				v.selectors = closed.selectors
+			}
+			s.variables = append(s.variables, v)
+		}
+		marks, room := closed.marks|closed.style.layout&mayMark, closed.room.with(closed.style.room)
 		if closed.applies {
-			marks |= closed.style.marks() | closed.style.size | closed.style.room
+			marks |= closed.style.marks() | closed.style.size
+		} else {
+			room.gives, room.mayGive = 0, room.mayGive|room.gives
 		}
 		if closed.style.displayed {
 			marks |= displayed
 		}
 		switch outer := &open[len(open)-1]; {
-		case closed.selectors == "" || marks == 0:
+		case closed.selectors == "" || marks == 0 && room == spacing{}:
 		case closed.selectors == outer.selectors: // They may be long, so they make only one rule.
-			outer.marks |= marks
+			outer.marks, outer.room = outer.marks|marks, outer.room.with(room)
 		default:
-			s.rules = append(s.rules, rule{selectors: closed.selectors, marks: marks})
+			s.rules = append(s.rules, rule{selectors: closed.selectors, marks: marks, room: room, isLayered: closed.isLayered})
 		}
 	}
 	for statement, end := range statements(text) {
@@ -118,14 +138,14 @@ func statements(text string) iter.Seq2[[]byte, css.TokenType] {
 // open returns a block within this one, given what stands before its brace.
 func (b block) open(prelude string) block {
 	if !strings.HasPrefix(prelude, "@") {
-		return block{selectors: nested(b.selectors, prelude), applies: b.applies}
+		return block{selectors: nested(b.selectors, prelude), applies: b.applies, isLayered: b.isLayered}
 	}
 	prelude = strings.ToLower(prelude)
 	applies := strings.HasPrefix(prelude, "@layer") || strings.HasPrefix(prelude, "@supports") || strings.HasPrefix(prelude, "@scope")
 	if media, isMedia := strings.CutPrefix(prelude, "@media"); isMedia {
 		applies = isForEveryScreen(media)
 	}
-	return block{selectors: b.selectors, applies: b.applies && applies}
+	return block{selectors: b.selectors, applies: b.applies && applies, isLayered: b.isLayered || strings.HasPrefix(prelude, "@layer")}
 }
 
 // nested returns the selectors of a rule within another.
@@ -181,7 +201,11 @@ type style struct {
 	flat, cropped      bool // it has no width or height; what overflows is not shown
 	padded             bool // so a box of no height still has room, as a video's does
 	colour, background string
-	layout, size, room setting
+	layout, size       setting
+	room               spacing
+	named              signKinds // in its variables
+	variables          []variable
+	counts             bool // it gives a counter a value
 	content            string
 	isApart            bool // from the text beside it
 	reshapes           bool // it sets more than a colour or a face
@@ -198,6 +222,18 @@ func inlineStyle(text string) (s style) {
 func (s *style) declare(declaration []byte) {
 	if property, text, _ := bytes.Cut(declaration, []byte(":")); bytes.EqualFold(bytes.TrimSpace(property), []byte("content")) {
 		s.content = string(bytes.TrimSpace(bytes.TrimSuffix(text, []byte("!important"))))
+	} else if bytes.HasPrefix(property, []byte("--")) && len(text) <= maxContent {
+		signs := quotedSigns(string(text))
+		if signs != 0 || bytes.Contains(text, []byte("var(")) {
+			s.variables = append(s.variables, variable{name: string(bytes.TrimSpace(property)), value: string(text)})
+		}
+		s.named |= signs
+		if s.named&tickSign != 0 {
+			s.layout |= namesTick
+		}
+		if s.named&(endsFigure|endingMinus) != 0 {
+			s.layout |= namesEnding
+		}
 	}
 	lowerInPlace(declaration)
 	property, text, _ := bytes.Cut(declaration, []byte(":"))
@@ -220,16 +256,28 @@ func (s *style) declare(declaration []byte) {
 	case "white-space":
 		if value() == "pre" || value() == "pre-wrap" || value() == "break-spaces" {
 			s.layout |= spaced
+		} else if value() == "pre-line" {
+			s.layout |= lined
+		}
+	case "counter-reset", "counter-set":
+		s.counts = counterValue.MatchString(value())
+		if s.counts && strings.Contains(value(), "list-item") {
+			s.layout |= recounted
 		}
 	case "list-style", "list-style-type":
 		if strings.HasPrefix(value(), "none") || strings.HasPrefix(value(), "disc") {
 			s.layout |= unlisted
+		} else if quotedSigns(value())&tickSign != 0 {
+			s.layout |= ticked
 		}
 	case "text-decoration", "text-decoration-line":
 		s.struck = strings.Contains(value(), "line-through")
 		hides = s.struck
 	case "visibility", "content-visibility":
 		hides = value() == "hidden" || value() == "collapse"
+		if value() == "collapse" {
+			s.layout |= collapsed
+		}
 	case "opacity", "max-height", "scale":
 		hides = isZero(value())
 	case "font-family":
@@ -255,7 +303,7 @@ func (s *style) declare(declaration []byte) {
 		hides = isFarOff(value())
 	}
 	s.faint = s.faint || hides
-	s.room |= roomOf(string(bytes.TrimSpace(property)), value())
+	s.room.declare(string(bytes.TrimSpace(property)), value(), isImportant)
 	if bytes.HasPrefix(property, []byte("margin")) || bytes.HasPrefix(property, []byte("padding")) || widths[string(bytes.TrimSpace(property))] {
 		s.isApart = s.isApart || !isSpeck(value())
 	}
@@ -263,6 +311,7 @@ func (s *style) declare(declaration []byte) {
 }
 
 var (
+	counterValue   = regexp.MustCompile(`\s[+-]?0*[1-9]|\(`)
 	widths         = wordSet("width min-width inline-size")
 	faceProperties = wordSet("color background background-color font-family font-weight font-style text-decoration letter-spacing line-height")
 )

@@ -26,10 +26,14 @@ type sifter struct {
 	fullText []byte // of all such lines
 	leadIn   []byte // doubted marks since the last sure text, which count if doubted words follow
 
-	joint         joint  // between the line and the next text
-	edges         []edge // that lie there
-	followsUnread bool   // the next text follows a sign that could not be read
-	marker        marker // of an item whose first line is yet to end
+	rows   map[*html.Node][]string // see [sifter.cellsIn]
+	beside map[*html.Node]bool     // see [sifter.boxBesideText]
+
+	joint         joint     // between the line and the next text
+	edges         []edge    // that lie there
+	followsUnread bool      // the next text follows a sign that could not be read
+	unsureSigns   signKinds // that were left out before the next text
+	marker        marker    // of an item whose first line is yet to end
 }
 
 type element struct {
@@ -37,6 +41,8 @@ type element struct {
 	tag     atom.Atom
 	setting setting
 	part    int
+
+	tablePart atom.Atom // the innermost table, row or cell
 
 	isBuried bool   // it, or one around it, is removed for good
 	textFrom int    // where its text starts
@@ -47,8 +53,8 @@ type element struct {
 }
 
 func sift(t *tree) *outline {
-	s := &sifter{outline: newOutline(), marks: t.marks, open: make([]element, 1, 32), tables: []table{{}}}
-	s.tree, s.cut = t, t.cut
+	s := &sifter{outline: newOutline(), marks: t.marks, open: make([]element, 1, 32), tables: []table{{}}, rows: map[*html.Node][]string{}}
+	s.tree, s.cut, s.beside = t, t.cut, map[*html.Node]bool{}
 	s.walk(t.root)
 	s.endLine()
 	s.parts[0].to = len(s.lines)
@@ -77,7 +83,7 @@ func (s *sifter) walk(n *html.Node) {
 	case n.Type != html.ElementNode:
 	case s.marks[n]&ignored != 0:
 		s.joint = max(s.joint, gap)
-		if n.DataAtom == atom.Td || n.DataAtom == atom.Th { // It keeps its column.
+		if isCell(s.actingTag(n)) { // It keeps its column.
 			s.push(n)
 			s.pop()
 		}
@@ -97,9 +103,13 @@ func (s *sifter) innermost() *element { return &s.open[len(s.open)-1] }
 func (s *sifter) push(n *html.Node) {
 	around := s.innermost().setting
 	own, more := s.settingOf(n)
-	e := element{node: n, items: s.innermost().items, tag: n.DataAtom, setting: around | own, part: s.innermost().part, datetime: more.datetime}
+	e := element{node: n, items: s.innermost().items, tag: s.actingTag(n), setting: around | own, part: s.innermost().part, datetime: more.datetime}
 	e.isBuried = s.innermost().isBuried || isBuried(n, own)
-	s.breakAt(e, around)
+	e.tablePart = s.innermost().tablePart
+	if e.tag == atom.Table || e.tag == atom.Tr || isCell(e.tag) {
+		e.tablePart = e.tag
+	}
+	s.breakAt(e, around, false)
 	if e.setting&comments == 0 || e.tag == atom.Meta || e.tag == atom.Script || s.marks[n]&dating != 0 {
 		s.head.read(n, around)
 		s.head.noteTime(n, more.property, s.marks[n]&dating != 0, e.part)
@@ -112,7 +122,7 @@ func (s *sifter) push(n *html.Node) {
 		s.enter(&e, more, around)
 	}
 	if e.setting&unseen == 0 && !isVoid(e.tag) {
-		s.parts = append(s.parts, part{node: n, tag: e.tag, parent: e.part, own: own, from: len(s.lines), shape: s.parts[e.part].shape.with(e.tag, more.hash), names: more.hash, label: more.label})
+		s.parts = append(s.parts, part{node: n, tag: n.DataAtom, parent: e.part, own: own, from: len(s.lines), shape: s.parts[e.part].shape.with(n.DataAtom, more.hash), names: more.hash, label: more.label})
 		e.part, e.textFrom = len(s.parts)-1, len(s.text)
 		if own&inLink != 0 {
 			s.links = append(s.links, link{address: more.href, part: e.part, from: len(s.text)})
@@ -133,6 +143,13 @@ func (s *sifter) enter(e *element, more extras, around setting) {
 		s.table().above = nil // Spans end with their group of rows.
 	case atom.Td, atom.Th:
 		s.startCell(e, more.size, around)
+	case atom.Col, atom.Colgroup:
+		s.table().addColumns(e)
+	}
+	if e.setting&inRoleRow != 0 && !isCell(e.tag) && isCell(tagOfRole[attribute(e.node, "role")]) {
+		s.noteStray(e.setting)
+	}
+	switch e.node.DataAtom { // whatever its role
 	case atom.Img:
 		s.parts[e.part].hasPicture = true
 	case atom.Ol:
@@ -140,8 +157,11 @@ func (s *sifter) enter(e *element, more extras, around setting) {
 	case atom.Ul, atom.Menu:
 		e.items = nil
 	case atom.Li:
+		if e.setting&(ticked|doubted|unseen) == ticked {
+			s.leaveOut(tickSign)
+		}
 		if e.items != nil && e.setting&(absent|wavering|unlisted) == 0 {
-			s.marker = e.items.markerOf(e.node)
+			s.marker = e.items.markerOf(e.node, e.setting)
 		} else if e.items != nil && e.setting&^around&wavering != 0 {
 			e.items.passWavering()
 		}
@@ -154,6 +174,15 @@ func (s *sifter) enter(e *element, more extras, around setting) {
 		s.write(operatorBefore(e.node)+symbol, around|e.setting&doubted)
 		if symbol == "−" && e.tag != atom.Img && e.setting&doubted == 0 { // Such an icon may as well mean "steady".
 			s.followsUnread = true
+		}
+		if symbol == "" && e.setting&(inRow|inLink|doubted|unseen) == 0 && !s.tree.isDrawnOn(e.node) && s.isBlankCell(e.node) {
+			s.write(blankLabel, e.setting)
+		}
+		if figure := figureDrawnIn(e.node); symbol == "" && figure != "" && e.setting&(removed|doubted) == 0 {
+			s.write(" "+figure+" ", around|doubted)
+			if len(s.text) > s.line.from || !isBadge(e.node, figure) {
+				s.line.in |= garbled
+			}
 		}
 	}
 }
@@ -194,8 +223,8 @@ func (s *sifter) pop() {
 	if around&unseen == 0 {
 		s.leave(closed, around)
 	}
-	s.breakAt(closed, around)
-	if closed.tag == atom.Li {
+	s.breakAt(closed, around, true)
+	if closed.node.DataAtom == atom.Li {
 		s.marker = marker{}
 	}
 	if closed.setting&unseen == 0 && !isVoid(closed.tag) {
@@ -225,7 +254,7 @@ func (s *sifter) settleTime(e element) {
 
 // breakAt ends the line at the edge of a block. A table's row stays on one
 // line, so that each value stays beside its label.
-func (s *sifter) breakAt(e element, around setting) {
+func (s *sifter) breakAt(e element, around setting, isEnd bool) {
 	const longCell = 200 // bytes; a table with such cells lays out a page
 	switch {
 	case e.setting&^around&declared != 0, e.setting&^around&inButton != 0 && around&unseen == 0: // No line is partly own text.
@@ -235,6 +264,9 @@ func (s *sifter) breakAt(e element, around setting) {
 		s.write(" ", around)
 	case around&inRow != 0 && e.tag != atom.Tr && e.tag != atom.H1 && len(s.text)-s.table().cellAt < longCell:
 		s.write(" ", around)
+		if e.setting&(doubted|unseen) == 0 && (e.tag != atom.Br || !isEnd) {
+			s.endCellLine(e)
+		}
 	default:
 		s.endLine()
 	}

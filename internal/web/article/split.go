@@ -340,7 +340,7 @@ func (o *outline) isSentence(l line) bool {
 func (o *outline) isParagraph(l line) bool { return o.isProse(l) && proseIn(l) >= minSentence }
 
 func (o *outline) isProse(l line) bool {
-	return o.around(l)&(notProse|inHeader) == 0 && l.in&(inHeading|inList|inRow) == 0 && !l.isStamp
+	return o.around(l)&(notProse|inHeader) == 0 && l.in&(inHeading|inList) == 0 && l.in&(inRow|inRoleRow) != inRow && !l.isStamp
 }
 
 func isAmong(lines []line, l line) bool {

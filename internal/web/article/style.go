@@ -8,6 +8,7 @@ import (
 // markStyled doubts each element that a sheet may hide, and notes what else sheets do to text.
 // The rules that only lay it out have steps of their own, lest they use up those of the rules that hide.
 func (t *tree) markStyled(sheets []Sheet) {
+	t.applied = sheets
 	hiding, laying, seen := newMatcher(t), newMatcher(t), map[rule]bool{}
 	for _, sheet := range sheets {
 		for _, r := range sheet.rules {
@@ -24,7 +25,6 @@ func (t *tree) markStyled(sheets []Sheet) {
 			seen[r] = true
 		}
 	}
-	t.applied = sheets
 	t.markDisplayed(hiding.hasGuessed)
 	t.markSpecks()
 }
@@ -56,7 +56,7 @@ func (t *tree) markDisplayed(isGuessed bool) {
 	matters := false
 	for n, marks := range t.marks {
 		isNumbered := n.DataAtom == atom.Li && n.Parent != nil && n.Parent.DataAtom == atom.Ol
-		if marks&absent != 0 && (isNumbered || n.DataAtom == atom.Td || n.DataAtom == atom.Th || n.DataAtom == atom.Tr) {
+		if marks&absent != 0 && (isNumbered || isCell(claimedTag(n)) || claimedTag(n) == atom.Tr) {
 			matters = true
 			if isGuessed {
 				t.marks[n] |= displayed

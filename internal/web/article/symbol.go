@@ -54,6 +54,33 @@ func titleOf(drawing *html.Node) string {
 	return ""
 }
 
+// figureDrawnIn returns the only text of a drawing, if that is a figure. A chart has several, and is a picture.
+func figureDrawnIn(drawing *html.Node) (figure string) {
+	if drawing.DataAtom != atom.Svg {
+		return ""
+	}
+	for n := range drawing.Descendants() {
+		if n.Type != html.ElementNode || n.Data != "text" {
+			continue
+		}
+		text := shortText(n)
+		if figure != "" || !isFigure(text) {
+			return ""
+		}
+		figure = text
+	}
+	return figure
+}
+
+// isBadge reports whether a drawing at the start of a line only numbers the sentence after it.
+func isBadge(drawing *html.Node, figure string) bool {
+	_, after := neighboursOf(drawing)
+	if after == nil {
+		_, after = neighboursOf(drawing.Parent)
+	}
+	return len(figure) == 1 && strings.IndexFunc(wordsOf(after), unicode.IsUpper) == 0
+}
+
 func boxOf(isTicked bool) string {
 	if isTicked {
 		return " [x] "

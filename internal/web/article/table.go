@@ -25,20 +25,26 @@ type table struct {
 	above        []span // by column
 	hasHeader    bool
 	notForValues uint64 // columns, by their headings
+	collapsed    uint64 // columns, by their <col>
+	cols         int    // that those have named so far
 	rowLine      int    // in which the last cell began
 
 	wavers, headWavers uint64 // the columns whose cells may take no room, in this row and in the header
 	hasData            bool   // this row is no header
+	hasStray           bool   // see [sifter.noteStray]
 	unsureUntil        int    // the first row that no span can reach, whichever rows take room
 
-	cell           span   // the open one
+	cell           span // the open one
+	cellNode       *html.Node
 	cellAt, inLine int    // where its text starts, and in which line
 	icon           string // what stands for one in it that was not read
-	isInMenu       bool   // or the comments, of a page that is laid out as a table
+	lines          cellLines
+	isInMenu       bool // or the comments, of a page that is laid out as a table
 }
 
 type span struct {
 	rows, columns int
+	place         int // its column, counted from 1, if it states that
 	until         int // the first row that it does not reach
 	text          string
 }
@@ -59,8 +65,25 @@ func spanOf(value string, most int) int {
 
 func (s *sifter) table() *table { return &s.tables[len(s.tables)-1] }
 
+func (t *table) isAtHeadings() bool { return t.row == 0 && !t.hasData }
+
+// addColumns takes a <col> or a <colgroup>. Only visibility:collapse hides its cells.
+func (t *table) addColumns(e *element) {
+	for child := range e.node.ChildNodes() {
+		if child.DataAtom == atom.Col {
+			return
+		}
+	}
+	span := spanOf(attribute(e.node, "span"), maxColumns)
+	if e.setting&(collapsed|doubted|absent) == collapsed|doubted {
+		t.collapsed |= (1<<span - 1) << t.cols
+	}
+	t.cols += span
+}
+
 func (s *sifter) startCell(e *element, size span, around setting) {
 	t, own := s.table(), e.setting&^around
+	t.lines, t.cellNode = cellLines{}, e.node
 	t.hasHeader = t.hasHeader || e.tag == atom.Th
 	followsHidden := t.column == 0 && s.full.in&doubted != 0
 	if followsHidden || t.column > 0 && own.takesNoRoom() {
@@ -75,6 +98,12 @@ func (s *sifter) startCell(e *element, size span, around setting) {
 		s.spanned += t.column
 	}
 	s.fillFromAbove(around)
+	for ; t.column+1 < size.place && s.spanned < maxSpanned; s.spanned++ {
+		s.nextColumn("", around)
+	}
+	if taken := uint64(1<<max(size.columns, 1)-1) << t.column; taken != 0 && t.collapsed&taken == taken {
+		e.setting |= doubted
+	}
 	t.isInMenu = t.column == 0 && (own&comments != 0 || own&aside != 0 && leadsElsewhere(e.node))
 	if t.isInMenu && !t.hasHeader {
 		return
@@ -82,7 +111,10 @@ func (s *sifter) startCell(e *element, size span, around setting) {
 	t.hasData = t.hasData || e.tag == atom.Td
 	if own&wavering != 0 {
 		t.wavers |= (1<<max(size.columns, 1) - 1) << t.column
-	} else if t.mayBeShifted() {
+	} else if isOutOfOrder := 0 < size.place && size.place <= t.column; isOutOfOrder || t.mayBeShifted() {
+		s.line.in |= garbled
+	}
+	if t.hasStray {
 		s.line.in |= garbled
 	}
 	s.nextColumn("", around)
@@ -113,6 +145,7 @@ func leadsElsewhere(n *html.Node) bool {
 
 func (s *sifter) endCell(around setting) {
 	t := s.table()
+	t.lines = cellLines{}
 	s.noteHeading()
 	if t.hasHeader && t.hasData && t.cellAt == len(s.text) && t.column > 0 && t.notForValues>>(t.column-1)&1 == 0 {
 		s.write(t.icon, around)
@@ -170,7 +203,7 @@ func (s *sifter) endRow(in, around setting) {
 		}
 		t.row++
 	}
-	t.column, t.wavers, t.hasData = 0, 0, false
+	t.column, t.wavers, t.hasData, t.hasStray = 0, 0, false, false
 }
 
 func (s *sifter) fillFromAbove(in setting) {
@@ -185,7 +218,7 @@ func (s *sifter) fillFromAbove(in setting) {
 
 func (s *sifter) nextColumn(text string, in setting) {
 	t := s.table()
-	t.column++
+	t.column, t.lines = t.column+1, cellLines{}
 	if t.column > 1 {
 		s.write(" | ", in)
 	}

@@ -17,8 +17,8 @@ import (
 // Invariant: it has at most one node for each token, and those that HTML implies. html.Parse
 // has no such bound: it reopens every unclosed <b> in each later paragraph.
 type tree struct {
-	applied   []Sheet
-	knowsRoom bool // its marks have all the room that those leave
+	applied  []Sheet
+	contests map[*html.Node]*contest // nil until a figure depends on them
 
 	root, body *html.Node
 	elements   []*html.Node // in the order in which they were sent
@@ -29,6 +29,8 @@ type tree struct {
 	marks map[*html.Node]setting
 
 	generated map[edge]generated
+	sizedBy   map[*html.Node]uint64 // a hash of the selectors that give an element a font size
+	variables map[string]signKinds  // see [tree.signsReadBy]
 
 	byName    map[name][]*html.Node // of the names that selectors have needed
 	isIndexed bool                  // byName has all of them

@@ -1,6 +1,7 @@
 package pdf
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"unicode"
@@ -27,6 +28,70 @@ func pairsOf(column []line, rows []row) (pairs []pair) {
 		pairs = append(pairs, pair{l, rows[i]})
 	}
 	return pairs
+}
+
+// isBeside reports whether two lines are level, or as far from it as the cells of a row that are centred on it.
+func (b box) isBeside(c box) bool { return b.within(c).height() > min(b.height(), c.height())/4 }
+
+// pairsAmong pairs each line with the nearest row beside it, or else just above or below it, in whatever passage.
+func pairsAmong(column []line, passages []*passage) (pairs []pair) {
+	passages = slices.DeleteFunc(slices.Clone(passages), func(p *passage) bool { return !p.isAlongside(column) })
+	for _, l := range column {
+		var beside []pair
+		for _, p := range passages {
+			for _, r := range p.rowsBeside(l) {
+				beside = append(beside, pair{l, r})
+			}
+		}
+		for _, p := range passages {
+			if i, _ := slices.BinarySearchFunc(p.rows, l, row.compare); beside == nil && 0 < i && i < len(p.rows) {
+				beside = []pair{{l, p.rows[i-1]}, {l, p.rows[i]}}
+			}
+		}
+		if beside != nil {
+			pairs = append(pairs, slices.MinFunc(beside, func(a, b pair) int { return cmp.Compare(a.distance(), b.distance()) }))
+		}
+	}
+	return pairs
+}
+
+func (p *passage) rowsBeside(l line) []row {
+	i, _ := slices.BinarySearchFunc(p.rows, l, row.compare)
+	return slices.DeleteFunc(slices.Clone(p.rows[max(i-1, 0):min(i+1, len(p.rows))]), func(r row) bool { return !r[0].isBeside(l.box) })
+}
+
+// isAlongside reports whether a column shares some of a passage's height, and is drawn over none of its words.
+func (p *passage) isAlongside(column []line) bool {
+	return len(p.rows) > 0 && p.rows[0][0].with(p.rows[len(p.rows)-1][0].box).within(column[0].with(column[len(column)-1].box)).height() > column[0].height()/4 &&
+		!slices.ContainsFunc(column, func(l line) bool {
+			return slices.ContainsFunc(p.rowsBeside(l), func(r row) bool { return slices.ContainsFunc(r, l.clashes) })
+		})
+}
+
+// isProse reports whether a passage is one wide column of running text.
+func (p *passage) isProse() bool {
+	const fewest, narrowest = 4, 7 // lines, and heights of one
+	var lines []line
+	for _, r := range p.rows {
+		lines = append(lines, r[0])
+	}
+	widest := slices.MaxFunc(lines, func(a, b line) int { return cmp.Compare(a.width(), b.width()) })
+	return !p.hasColumns && len(lines) >= fewest && widest.width() > narrowest*widest.height() && runsOn(lines) &&
+		!slices.ContainsFunc(p.rows, func(r row) bool { return r.hasCells() || r[0].within(widest.box).width() < 0 })
+}
+
+func (r row) hasCells() bool { return len(r) > 1 || len(cellsOf(r[0].letters)) > 1 }
+
+// areOfTable reports whether one side is narrow, or many of the lines have columns already, or rules run between them.
+func areOfTable(pairs []pair, borders []box) bool {
+	count := 0
+	for _, p := range pairs {
+		if p.row.hasCells() || (row{p.line}).hasCells() {
+			count++
+		}
+	}
+	beside := slices.DeleteFunc(slices.Clone(pairs), func(p pair) bool { return !p.line.isBeside(p.row[0].box) })
+	return isOfValues(pairs) || 2*count >= len(pairs) || len(beside) > 1 && areRuled(beside, borders)
 }
 
 func (l line) clashes(other line) bool {
@@ -74,8 +139,8 @@ func isOfValues(pairs []pair) bool {
 }
 
 // isWideTable takes wide columns whose lines are level for a table, unless both read as running prose.
-// A needless join refuses quotes that span lines, but a missed one may give a row another's value.
-func isWideTable(pairs []pair, column []line, rows []row) bool {
+// A needless join shows prose side by side, as its page does, but a missed one may give a row another's value.
+func isWideTable(pairs []pair, column []line, rows []row, borders []box) bool {
 	var beside []line
 	for _, r := range rows {
 		if r.compare(column[0]) >= 0 && r.compare(column[len(column)-1]) <= 0 {
@@ -85,7 +150,27 @@ func isWideTable(pairs []pair, column []line, rows []row) bool {
 	if len(pairs) < 2 || 4*len(pairs) < 3*min(len(column), len(beside)) {
 		return false
 	}
-	return !runsOn(column) || !runsOn(beside) || breakAlike(column, beside)
+	return !runsOn(column) || !runsOn(beside) || breakAlike(column, beside) || areRuled(pairs, borders)
+}
+
+// areRuled reports whether a border runs between the same two lines of both columns.
+func areRuled(pairs []pair, borders []box) bool {
+	areParted := func(upper, lower line) bool { return isBordered(borders, upper.box, lower.y()) }
+	for i, p := range pairs[1:] {
+		if areParted(pairs[i].line, p.line) && areParted(pairs[i].row[0], p.row[0]) {
+			return true
+		}
+	}
+	return false
+}
+
+// isBordered reports whether a border runs under most of a line, and above some height.
+func isBordered(borders []box, upper box, floor float64) bool {
+	from := func(y float64) int {
+		i, _ := slices.BinarySearchFunc(borders, y, func(b box, y float64) int { return cmp.Compare(b.y(), y) })
+		return i
+	}
+	return slices.ContainsFunc(borders[from(floor):max(from(floor), from(upper.y()))], func(b box) bool { return 2*b.within(upper).width() > upper.width() })
 }
 
 // runsOn reports whether many lines go on with the sentence of a full line just above.

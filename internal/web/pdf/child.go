@@ -13,6 +13,7 @@ import (
 	"github.com/klippa-app/go-pdfium/enums"
 	"github.com/klippa-app/go-pdfium/references"
 	"github.com/klippa-app/go-pdfium/requests"
+	"github.com/klippa-app/go-pdfium/structs"
 	"github.com/klippa-app/go-pdfium/webassembly"
 	"github.com/tetratelabs/wazero"
 	"github.com/tetratelabs/wazero/api"
@@ -57,12 +58,14 @@ func extractWith(library pdfium.Pdfium, r request) (d Document, err error) {
 	read, hasScan, file := 0, false, reader{Pdfium: library, document: opened.Document}
 	layouts, shared := file.layouts(min(pages.PageCount, maxPages), r.MaxText)
 	for ; read < len(layouts) && len(d.Text) <= r.MaxText; read++ {
-		text, rest, mostlyPictures := file.textOf(read, layouts[read].on(shared))
+		text, rest, mostlyPictures := file.textOf(read, layouts[read], shared)
 		d.Text += text[:min(len(text), r.MaxText+1)] + "\n"
 		d.Rest += rest[:min(len(rest), r.MaxText+1-len(d.Rest))]
 		d.Cut, hasScan = d.Cut || mostlyPictures && text == "", hasScan || mostlyPictures
 	}
-	if strings.TrimSpace(d.Text) == "" {
+	if strings.TrimSpace(d.Text) == "" && file.hasDoubtfulValue {
+		return Document{}, errors.New("none of its lines could be read for sure")
+	} else if strings.TrimSpace(d.Text) == "" {
 		return Document{}, errors.New("it has no text, and may be a scan")
 	}
 	d.Cut = d.Cut || read < pages.PageCount || len(d.Rest) > r.MaxText
@@ -146,10 +149,13 @@ func (r *reader) layouts(pages, maxText int) (all []layout, shared grid) {
 	var before layout
 	shared = grid{math.Inf(1), math.Inf(1)}
 	for count := 0; len(all) < pages && count <= 2*maxText; {
-		_, edges, loaded := r.load(len(all))
+		page, edges, loaded := r.load(len(all))
 		letters := r.lettersOf(loaded, edges)
 		must(r.FPDFText_ClosePage(&requests.FPDFText_ClosePage{TextPage: loaded}))
-		l := layoutOf(letters)
+		if slices.ContainsFunc(letters, runsLeft) && levelAngles(slices.Clone(letters)) == 0 {
+			letters = r.inLevelLines(page, edges)
+		}
+		l := layoutOf(letters, r.graphicsOf(page, edges))
 		l.shift = before.shift + l.shiftFrom(before)
 		shared = grid{min(shared.margin, l.margin-l.shift), min(shared.unit, l.unit)}
 		all, before, count = append(all, l), l, count+len(letters)
@@ -157,18 +163,33 @@ func (r *reader) layouts(pages, maxText int) (all []layout, shared grid) {
 	return all, shared
 }
 
+// inLevelLines reads a page's letters again. If its text leaves wide gaps, PDFium takes it for vertical writing, and turns several lines of Arabic round as one.
+// So the page is lent one letter that is wider than itself, and whose middle lies beyond its edges.
+func (r *reader) inLevelLines(page requests.Page, edges box) []letter {
+	const width, height = 100_000, 10 // points
+	wide := must(r.FPDFPageObj_NewTextObj(&requests.FPDFPageObj_NewTextObj{Document: r.document, Font: "Helvetica", FontSize: 1})).PageObject
+	must(r.FPDFText_SetText(&requests.FPDFText_SetText{PageObject: wide, Text: "H"}))
+	must(r.FPDFPageObj_Transform(&requests.FPDFPageObj_Transform{PageObject: wide, Transform: structs.FPDF_FS_MATRIX{A: width, D: height, E: -width / 10}}))
+	must(r.FPDFPage_InsertObject(&requests.FPDFPage_InsertObject{Page: page, PageObject: wide}))
+	defer r.FPDFPage_RemoveObject(&requests.FPDFPage_RemoveObject{Page: page, PageObject: wide})
+	text := must(r.FPDFText_LoadPage(&requests.FPDFText_LoadPage{Page: page})).TextPage
+	defer r.FPDFText_ClosePage(&requests.FPDFText_ClosePage{TextPage: text})
+	return r.lettersOf(text, edges)
+}
+
 // textOf returns the text within a page's edges, since more can be hidden beyond them.
-func (r *reader) textOf(index int, letters []letter) (text, rest string, mostlyPictures bool) {
+func (r *reader) textOf(index int, l layout, shared grid) (text, rest string, mostlyPictures bool) {
 	const maxImprint = 300 // bytes, which a scanner, a registry or a page's number may add to a scan
 	page, edges, loaded := r.load(index)
 	defer r.FPDFText_ClosePage(&requests.FPDFText_ClosePage{TextPage: loaded})
 	text = r.textWithin(loaded, edges)
-	m, drawn := r.marksOf(page, edges, text), r.graphicsOf(page, edges)
-	r.hasPicture = r.hasPicture || drawn.pictured > 0 || drawn.hasArtwork || m.hasPicture
+	m, letters, drawn := r.marksOf(page, edges, text), l.on(shared), l.drawn
+	hasChoices := r.doubtChoices(letters, l.shapes, m.sure)
+	r.hasPicture = r.hasPicture || hasChoices || drawn.pictured > 0 || drawn.hasArtwork || m.hasPicture
 	drawn.pictured += m.drawn
 	switch {
 	case text == "":
-		mostlyPictures = drawn.pictured > 0 || drawn.shapes > 0
+		mostlyPictures = drawn.pictured > 0 || drawn.paths > 0
 	case len(text) <= maxImprint:
 		mostlyPictures = drawn.isMostOf(edges)
 	}
@@ -186,7 +207,7 @@ func (r *reader) textOf(index int, letters []letter) (text, rest string, mostlyP
 	if m.count() > 0 {
 		rest += linesGained(sure, edits{notes: m.sure}.apply(letters))
 	}
-	return text, rest, mostlyPictures
+	return text, strings.ReplaceAll(rest, string(inDoubt), ""), mostlyPictures
 }
 
 func (r *reader) textWithin(text references.FPDF_TEXTPAGE, b box) string {

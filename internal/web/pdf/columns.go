@@ -32,10 +32,17 @@ func (p *passage) add(lines ...line) {
 }
 
 // inRows returns the lines as they were drawn. But what was drawn late joins its row, as a table's column or a form's value does.
-func inRows(lines []line) (runs []run) {
+func inRows(lines []line, borders []box) []run {
 	var passages []*passage
+	pen := pen{last: box{math.Inf(-1), 0, math.Inf(-1), 0}, floor: math.Inf(1)}
 	for _, column := range columnsOf(lines) {
-		home := homeOf(column, passages)
+		home := homeOf(column, passages, borders)
+		pairs := pairsAmong(column, passages)
+		isOfTable := home != nil || pairs != nil && areOfTable(pairs, borders)
+		if isLate := pen.follow(column, pairs); isLate && isOfTable {
+			passages = joined(passages, column, home)
+			continue
+		}
 		if home != nil {
 			since := passages[slices.Index(passages, home):]
 			for _, p := range since {
@@ -50,27 +57,70 @@ func inRows(lines []line) (runs []run) {
 			}
 		} else {
 			column = slices.DeleteFunc(column, func(l line) bool { return fillsBlank(l, passages) })
-			home = new(passage)
+			home = &passage{hasColumns: isOfTable && len(column) > 0}
 			passages = append(passages, home)
 		}
 		home.add(column...)
 	}
+	var runs []run
 	for _, p := range passages {
 		for _, r := range p.rows {
 			runs = append(runs, run{r.letters(), p.hasColumns})
 		}
 	}
-	return runs
+	return inBands(withNamesFirst(runs, borders))
+}
+
+// A pen follows the drawing of a page, to tell a row's next cell from a column that comes after the rows.
+type pen struct {
+	last  box     // the cell that was drawn last
+	floor float64 // the foot of the lowest row that it has left
+}
+
+// follow reports whether a column stands beside a row that the pen has left, or beside more lines than a cell is likely to have.
+func (p *pen) follow(column []line, pairs []pair) (isLate bool) {
+	const tallestCell = 4
+	isLate = len(pairs) > tallestCell || len(pairs) > 0 && (pairs[0].line.y() > p.floor || column[0].left < p.last.right)
+	for i, l := range column {
+		if i == 0 && isLate || l.left < p.last.left-l.height() {
+			p.floor = min(p.floor, p.last.bottom)
+		}
+		cells := cellsOf(l.letters)
+		p.last = roomOf(cells[len(cells)-1])
+	}
+	return isLate
+}
+
+// joined makes one passage of a late column and all that it stands beside, since each cell that wraps has ended one.
+func joined(passages []*passage, column []line, home *passage) (left []*passage) {
+	var table *passage
+	for _, p := range passages {
+		switch {
+		case p != home && (!p.isAlongside(column) || p.isProse()):
+			left = append(left, p)
+		case table == nil:
+			left, table = append(left, p), p
+		default:
+			table.add(slices.Concat(p.rows...)...)
+		}
+	}
+	if table == nil { // It is a column of figures beside prose.
+		table = new(passage)
+		left = append(left, table)
+	}
+	table.hasColumns = true
+	table.add(column...)
+	return left
 }
 
 // homeOf returns the nearest passage whose rows a column has further cells of, or nil.
-func homeOf(column []line, passages []*passage) (home *passage) {
+func homeOf(column []line, passages []*passage, borders []box) (home *passage) {
 	nearest := math.Inf(1)
 	for i, p := range slices.Backward(passages) {
 		pairs := pairsOf(column, p.rows)
 		isMostlyLevel := 2*len(pairs) >= len(column)
 		isNext := i == len(passages)-1 && (len(pairs) > 1 || len(pairs) == 1 && len(pairs[0].row) > 1)
-		if (isMostlyLevel || isNext) && (isOfValues(pairs) || isWideTable(pairs, column, p.rows)) && pairs[0].distance() < nearest {
+		if (isMostlyLevel || isNext) && (isOfValues(pairs) || isWideTable(pairs, column, p.rows, borders)) && pairs[0].distance() < nearest {
 			home, nearest = p, pairs[0].distance()
 		}
 	}
@@ -95,13 +145,29 @@ func columnsOf(lines []line) (columns [][]line) {
 		if !slices.ContainsFunc(l.letters, isInWord) {
 			continue
 		}
-		l.box = roomOf(l.letters)
+		l.box = bodyOf(l.letters)
 		if columns == nil || (row{last}).compare(l) >= 0 {
 			columns = append(columns, nil)
 		}
 		columns[len(columns)-1], last = append(columns[len(columns)-1], l), l
 	}
 	return columns
+}
+
+// bodyOf returns a line's room, without what its few raised or lowered letters add.
+func bodyOf(letters []letter) box {
+	const twoLines = 1.7 // which PDFium gives as one if a hyphen joins them
+	var tops, bottoms []float64
+	for _, l := range letters {
+		if isInWord(l) {
+			tops, bottoms = append(tops, l.room.top), append(bottoms, l.room.bottom)
+		}
+	}
+	b := roomOf(letters)
+	if body := (box{b.left, median(bottoms), b.right, median(tops)}); b.height() < twoLines*body.height() {
+		return body
+	}
+	return b
 }
 
 // compare is negative if a row is above a line, and 0 if they are level.

@@ -84,7 +84,7 @@ func (r *reader) addDrawn(d *deletions, g graphics, letters []letter) {
 		}
 	}
 	for _, rule := range g.rules {
-		if words, isStruck := struckBy(rule, near(rule)); isStruck {
+		if words, isStruck := struckBy(rule, slices.DeleteFunc(near(rule), letter.isSlanted)); isStruck {
 			d.struck = append(d.struck, words)
 		}
 	}
@@ -104,13 +104,13 @@ func (r *reader) addDrawn(d *deletions, g graphics, letters []letter) {
 	}
 }
 
-// crossesOut spares a letter whose side an upright stroke only grazes, as a table's does.
+// crossesOut spares a letter whose side an upright stroke only grazes, as a table's does, and a slanted heading that leans across one.
 func (s stroke) crossesOut(l letter) bool {
 	if s.isSlanted() {
 		return s.crosses(l.box)
 	}
 	margin := l.width() / 4
-	return s.crosses(box{l.left + margin, l.bottom, l.right - margin, l.top})
+	return !l.isSlanted() && s.crosses(box{l.left + margin, l.bottom, l.right - margin, l.top})
 }
 
 // struckBy returns the words through whose middle a rule runs. An underline meets only the tails of letters.

@@ -12,11 +12,13 @@ import (
 // graphics are what a page draws beside its text.
 type graphics struct {
 	pictured   float64 // the area of its pictures
-	shapes     int
+	paths      int
 	hasArtwork bool // something that is no plain rule or box, and so may be a word
 
 	rules   []box    // its level lines, any of which may strike words out
+	shaded  []box    // its filled boxes
 	strokes []stroke // its other lines, any of which may cross lines of text out
+	shapes  []shape  // its small rules, boxes and circles, any of which may be a sign
 	printed []box    // its pieces of text so far
 	covered []box    // the parts of those that were then painted over, or are not drawn at all
 
@@ -25,8 +27,8 @@ type graphics struct {
 
 // isMostOf reports whether graphics may be a page's words, and are more than a logo.
 func (g graphics) isMostOf(page box) bool {
-	const leastShare, leastShapes = 0.25, 200 // Some printers turn each letter into a shape.
-	return g.pictured >= leastShare*page.areaWithin(page) || g.shapes >= leastShapes
+	const leastShare, leastPaths = 0.25, 200 // Some printers turn each letter into a shape.
+	return g.pictured >= leastShare*page.areaWithin(page) || g.paths >= leastPaths
 }
 
 // A placement says where on the page a point of an object's group lies.
@@ -58,10 +60,11 @@ func (r *reader) addObject(g *graphics, object references.FPDF_PAGEOBJECT, in gr
 		r.addPaint(g, object, []outline{bounds.outline()}, r.clipsOf(object, place))
 	case enums.FPDF_PAGEOBJ_PATH:
 		const boxSegments = 5
-		g.shapes++
+		g.paths++
 		count := must(r.FPDFPath_CountSegments(&requests.FPDFPath_CountSegments{PageObject: object})).Count
 		if count <= boxSegments && bounds.isRule() {
 			g.rules = append(g.rules, bounds)
+			r.addShape(g, object, bounds)
 			return
 		}
 		outlines := r.outlinesOf(count, placeInner(), func(i int) references.FPDF_PATHSEGMENT {
@@ -69,6 +72,11 @@ func (r *reader) addObject(g *graphics, object references.FPDF_PAGEOBJECT, in gr
 		})
 		mode := must(r.FPDFPath_GetDrawMode(&requests.FPDFPath_GetDrawMode{PageObject: object}))
 		clips := r.clipsOf(object, place)
+		for _, o := range outlines {
+			if len(o) > 1 && (o.isSquare() || o.isBox()) {
+				r.addShape(g, object, o.bounds())
+			}
+		}
 		if mode.Stroke {
 			g.addStroked(outlines, clipped(bounds, clips))
 		}
@@ -82,6 +90,10 @@ func (r *reader) addObject(g *graphics, object references.FPDF_PAGEOBJECT, in gr
 			r.addObject(g, must(r.FPDFFormObj_GetObject(&requests.FPDFFormObj_GetObject{PageObject: object, Index: uint64(i)})).PageObject, inner, edges)
 		}
 	}
+}
+
+func (r *reader) isFilled(path references.FPDF_PAGEOBJECT) bool {
+	return must(r.FPDFPath_GetDrawMode(&requests.FPDFPath_GetDrawMode{PageObject: path})).FillMode != enums.FPDF_FILLMODE_NONE
 }
 
 // outlinesOf reads a path. PDFium gives a curve as three segments: its two handles and its end.
@@ -135,7 +147,7 @@ func (r *reader) addPaint(g *graphics, object references.FPDF_PAGEOBJECT, outlin
 		case b.width() <= thickestRule:
 			g.addStroke(stroke{point{b.x(), b.bottom}, point{b.x(), b.top}}, shown)
 		default:
-			patches = append(patches, b)
+			patches, g.shaded = append(patches, b), append(g.shaded, b)
 		}
 	}
 	if len(patches) == 0 {

@@ -46,6 +46,13 @@ func (b box) within(c box) box {
 	return box{max(b.left, c.left), max(b.bottom, c.bottom), min(b.right, c.right), min(b.top, c.top)}
 }
 
+// with returns the least box that holds both.
+func (b box) with(c box) box {
+	return box{min(b.left, c.left), min(b.bottom, c.bottom), max(b.right, c.right), max(b.top, c.top)}
+}
+
+func (b box) grown(x, y float64) box { return box{b.left - x, b.bottom - y, b.right + x, b.top + y} }
+
 func (b box) areaWithin(c box) float64 { return b.within(c).area() }
 
 func (b box) outline() outline {

@@ -16,20 +16,55 @@ type layout struct {
 	rows  [][][]letter // the cells of each line
 	grid               // that this page alone would need
 	shift float64      // of its columns from those of the first page, as facing pages have
+
+	runsLeft bool // as most of its letters do
+	drawn    graphics
+	shapes   []shape
 }
 
 // A grid turns places into counts of letters. A file has one, since a table may run on to the next page without its header.
 type grid struct{ margin, unit float64 }
 
-func layoutOf(letters []letter) (l layout) {
-	turnUpright(letters)
+func layoutOf(letters []letter, drawn graphics) (l layout) {
+	turn, isTurned := uprightOf(letters)
+	for i, each := range letters {
+		letters[i].room, letters[i].ink = turn(each.room), turn(each.box)
+	}
+	if level := levelAngles(letters); level%180 == 90 && !isTurned { // PDFium has given them across their lines.
+		doubt(letters)
+	}
+	ruled := drawn.ruling(turn)
+	letters = withoutShadows(letters)
+	doubtFigures(letters, ruled)
+	l.drawn, l.shapes, l.runsLeft = drawn, ruled.shapes, mostlyRunLeft(letters)
 	l.margin, l.unit = gridOf(letters)
-	l.lines = inRows(linesOf(rebroken(letters)))
-	for _, line := range l.lines {
-		cells := cellsOf(withFiguresApart(line.letters))
-		l.rows, l.unit = append(l.rows, cells), narrowed(l.unit, cells)
+	letters, headings := withoutHeadings(letters)
+	l.lines = withHeadings(runsOf(letters, ruled.borders), headings)
+	usual := usualSpacing(l.lines)
+	for at, line := range l.lines {
+		ruled.wall(line.letters)
+		cells := cellsOf(line.letters)
+		for i, cell := range cells {
+			doubtSpaced(cell, usual, func(gap box) bool { return isGutter(l.lines, at, gap) })
+			cells[i] = withFiguresApart(cell)
+		}
+		l.rows = append(l.rows, cells)
+	}
+	ruled.align(l.rows)
+	for _, cells := range l.rows {
+		l.unit = narrowed(l.unit, cells)
 	}
 	return l
+}
+
+func doubt(letters []letter) {
+	for i, l := range letters {
+		letters[i].isUnsure = isInWord(l)
+	}
+}
+
+func runsOf(letters []letter, borders []box) []run {
+	return inRows(fromLeft(linesOf(rebroken(letters))), borders)
 }
 
 // shiftFrom returns how far the page's fullest row has moved from one like it on the page before, or else 0.
@@ -78,33 +113,36 @@ func roomOf(letters []letter) box {
 
 func (l layout) on(g grid) (out []letter) {
 	const longestValue = 30 // letters
-	followsColumns := false
+	followsColumns, firstColumn := false, box{}
 	for i, cells := range l.rows {
-		run := cells[0]
+		run := asRead(cells[0], l.runsLeft)
 		if len(cells) > 1 || followsColumns || l.lines[i].isAmongColumns {
-			run = padded(cells, g.margin+l.shift, g.unit)
+			run = l.padded(cells, g.margin+l.shift, g.unit)
 		}
-		isLoneValue := run[0].rune == padding && len(cells[0]) <= longestValue
+		if len(cells) > 1 {
+			firstColumn = roomOf(cells[0])
+		}
+		isLoneValue := run[0].rune == padding && (len(cells[0]) <= longestValue || followsColumns && roomOf(cells[0]).left > firstColumn.right)
 		out, followsColumns = append(out, run...), len(cells) > 1 || isLoneValue
 	}
 	return out
 }
 
-// turnUpright turns the letters' rooms until most of them run to the right, as on a page that is printed sideways.
-func turnUpright(letters []letter) {
+// uprightOf returns what makes most letters run to the right, on a page that is printed sideways too.
+func uprightOf(letters []letter) (turn func(box) box, isTurned bool) {
 	upward, level := 0.0, 0.0
 	for i := 1; i < len(letters); i++ {
 		if a, b := letters[i-1], letters[i]; isInWord(a) && isInWord(b) {
 			upward, level = upward+b.room.y()-a.room.y(), level+math.Abs(b.room.x()-a.room.x())
 		}
 	}
-	for i, l := range letters {
-		if b := l.room; upward > level {
-			letters[i].room = box{b.bottom, -b.right, b.top, -b.left}
-		} else if -upward > level {
-			letters[i].room = box{-b.top, b.left, -b.bottom, b.right}
-		}
+	switch {
+	case upward > level:
+		return func(b box) box { return box{b.bottom, -b.right, b.top, -b.left} }, true
+	case -upward > level:
+		return func(b box) box { return box{-b.top, b.left, -b.bottom, b.right} }, true
 	}
+	return func(b box) box { return b }, false
 }
 
 // rebroken ends lines by where letters stand. PDFium guesses, and in a form or a sparse table it breaks a line and joins two.
@@ -123,7 +161,7 @@ func rebroken(letters []letter) (out []letter) {
 				out = out[:last+1]
 			case isBroken && l.room.left > before.right && (row{{box: before}}.compare(line{box: l.room}) == 0 || l.room.stepsFrom(before, spaced)):
 				out = append(out[:last+1], letter{rune: ' '})
-			case !isBroken && l.room.within(before).height() < 0 && !isTurned(out[:last+1]):
+			case !isBroken && l.room.within(before).height() < 0 && !areStacked(out[:last+1]):
 				out = append(out, letter{rune: '\n'})
 			}
 		}
@@ -132,8 +170,8 @@ func rebroken(letters []letter) (out []letter) {
 	return out
 }
 
-// isTurned reports whether the last two letters stand one above the other, as in a word that is set sideways.
-func isTurned(letters []letter) bool {
+// areStacked reports whether the last two letters stand one above the other, as in a word that is set sideways.
+func areStacked(letters []letter) bool {
 	a, b := letters[max(len(letters)-2, 0)], letters[len(letters)-1]
 	return isInWord(a) && math.Abs(a.room.y()-b.room.y()) > math.Abs(a.room.x()-b.room.x())
 }
@@ -175,38 +213,16 @@ func narrowed(unit float64, cells [][]letter) float64 {
 	return unit
 }
 
-// withFiguresApart parts digits that touch but differ in size or height, as a footnote's mark does.
-func withFiguresApart(run []letter) (out []letter) {
-	const leastShift, small = 0.15, 0.78 // of the height
-	for i, l := range run {
-		before := i - 1
-		if before > 0 && strings.ContainsRune(".,", run[before].rune) {
-			before--
-		}
-		isSigned := strings.ContainsRune("-−", l.rune) && i+1 < len(run) && unicode.IsDigit(run[i+1].rune)
-		if before >= 0 && unicode.IsDigit(run[before].rune) && (unicode.IsDigit(l.rune) || isSigned) {
-			a, b := run[before].room, l.room
-			switch shift := leastShift * max(a.height(), b.height()); {
-			case b.bottom-a.bottom > shift:
-				out = append(out, letter{box: l.box, room: l.room, rune: '^'})
-			case a.bottom-b.bottom > shift || min(a.height(), b.height()) < small*max(a.height(), b.height()):
-				out = append(out, letter{rune: ' '})
-			}
-		}
-		out = append(out, l)
-	}
-	return out
-}
+const widestSpace = 0.8 // of the height, and more than two spaces
 
-// cellsOf splits a line at each gap that is wider than two spaces.
+// cellsOf splits a line at each wider gap, and at each rule.
 func cellsOf(run []letter) (cells [][]letter) {
-	const leastGap = 0.8 // of the height
 	start, last := 0, -1
 	for i, l := range run {
 		if !isInWord(l) {
 			continue
 		}
-		if last >= 0 && l.room.left-run[last].room.right > leastGap*l.room.height() {
+		if last >= 0 && (l.beginsCell || l.room.left-run[last].room.right > widestSpace*l.room.height()) {
 			cells, start = append(cells, run[start:i]), i
 		}
 		last = i
@@ -214,7 +230,7 @@ func cellsOf(run []letter) (cells [][]letter) {
 	return append(cells, run[start:])
 }
 
-func padded(cells [][]letter, margin, unit float64) (run []letter) {
+func (l layout) padded(cells [][]letter, margin, unit float64) (run []letter) {
 	const widest = 400 // letters
 	for _, cell := range cells {
 		if first := slices.IndexFunc(cell, isInWord); first >= 0 {
@@ -225,9 +241,9 @@ func padded(cells [][]letter, margin, unit float64) (run []letter) {
 			column := int(min(math.Round((cell[0].room.left-margin)/unit), widest))
 			run = append(run, slices.Repeat([]letter{{rune: padding}}, max(column-len(run), 2*min(len(run), 1)))...)
 		}
-		for _, l := range cell {
-			l.isInColumn = len(cells) > 1
-			run = append(run, l)
+		for _, each := range asRead(cell, l.runsLeft) {
+			each.isInColumn = len(cells) > 1
+			run = append(run, each)
 		}
 	}
 	return run

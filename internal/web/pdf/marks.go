@@ -2,6 +2,7 @@ package pdf
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 	"unicode"
@@ -206,7 +207,12 @@ type letter struct {
 	box
 	rune
 	room       box // that its font gives it, which is alike for all of one size on one line
+	angle      int // of its line, in degrees against the clock, from 0 to 359
+	ink        box // its own box, turned as its room is
+	setting    setting
 	isInColumn bool
+	beginsCell bool // a rule stands before it
+	isUnsure   bool // so its line cannot report
 }
 
 // PDFium gives the first for a hyphen that ends a line. In a PDF the second is drawn too.
@@ -221,6 +227,16 @@ func (r *reader) fontAt(text references.FPDF_TEXTPAGE, index int) string {
 	return font.FontName
 }
 
+// A setting is the place and the size that a letter is set in. Its room tells neither in a slanted font, or in a font that gives each letter only that of its ink.
+type setting struct{ along, baseline, size float64 }
+
+func (r *reader) settingAt(text references.FPDF_TEXTPAGE, index int, m structs.FPDF_FS_MATRIX) setting {
+	origin := must(r.FPDFText_GetCharOrigin(&requests.FPDFText_GetCharOrigin{TextPage: text, Index: index}))
+	size := must(r.FPDFText_GetFontSize(&requests.FPDFText_GetFontSize{TextPage: text, Index: index})).FontSize
+	sin, cos := math.Sincos(math.Atan2(float64(m.B), float64(m.A)))
+	return setting{origin.X*cos + origin.Y*sin, origin.Y*cos - origin.X*sin, size * math.Hypot(float64(m.A), float64(m.B))}
+}
+
 func (r *reader) lettersOf(text references.FPDF_TEXTPAGE, edges box) (letters []letter) {
 	for i := range must(r.FPDFText_CountChars(&requests.FPDFText_CountChars{TextPage: text})).Count {
 		l := letter{rune: rune(must(r.FPDFText_GetUnicode(&requests.FPDFText_GetUnicode{TextPage: text, Index: i})).Unicode)}
@@ -228,6 +244,9 @@ func (r *reader) lettersOf(text references.FPDF_TEXTPAGE, edges box) (letters []
 			b := must(r.FPDFText_GetCharBox(&requests.FPDFText_GetCharBox{TextPage: text, Index: i}))
 			l.box = box{b.Left, b.Bottom, b.Right, b.Top}
 			l.room = boxOf(must(r.FPDFText_GetLooseCharBox(&requests.FPDFText_GetLooseCharBox{TextPage: text, Index: i})).Rect)
+			m := must(r.FPDFText_GetMatrix(&requests.FPDFText_GetMatrix{TextPage: text, Index: i})).Matrix
+			l.angle = (int(math.Round(math.Atan2(float64(m.B), float64(m.A))*180/math.Pi))%360 + 360) % 360
+			l.setting = r.settingAt(text, i, m)
 		}
 		if unicode.Is(unicode.Co, l.rune) {
 			l.rune = inFont(l.rune, r.fontAt(text, i))
@@ -269,6 +288,9 @@ func (m edits) apply(letters []letter) []string {
 		}
 		if unicode.IsSpace(l.rune) || !gone[i] {
 			text.WriteRune(l.rune)
+			if l.isUnsure {
+				text.WriteRune(inDoubt)
+			}
 		} else if l.isInColumn {
 			text.WriteRune(padding)
 		}

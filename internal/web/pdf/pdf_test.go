@@ -377,7 +377,7 @@ func TestWordsThatAreNotDrawnCannotReport(t *testing.T) {
 func TestABreakBetweenLettersThatTouchIsNone(t *testing.T) {
 	at := func(x, y float64, r rune) letter { return letter{rune: r, room: box{x, y, x + 6, y + 12}} }
 	letters := []letter{at(0, 20, '5'), {rune: '\n'}, at(6, 20, '3'), {rune: '\n'}, at(12, 0, '7')}
-	page := layoutOf(letters)
+	page := layoutOf(letters, unruled)
 	if got := strings.Join(edits{}.apply(page.on(page.grid)), "|"); got != "53|7" {
 		t.Errorf("got %q", got)
 	}

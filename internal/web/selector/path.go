@@ -34,6 +34,8 @@ type test struct {
 	operator string
 	constant any // a string, a json.Number, a bool or nil
 	index    int
+
+	number, from, to int // of a comparison: how many come before it in its selector, and where it stands there
 }
 
 // A PathError says where a selector leaves the forms that can be checked.
@@ -50,6 +52,8 @@ func (e *PathError) Error() string {
 type scanner struct {
 	rest  string
 	isXML bool
+
+	size, comparisons int // the length of the whole, and how many it has had so far
 }
 
 func token(pattern string) *regexp.Regexp { return regexp.MustCompile(`^\s*(?:` + pattern + `)`) }
@@ -98,7 +102,7 @@ func parsePath(format Format, path string) (steps []step, _ error) {
 	if len(path) > MaxPath {
 		return nil, fmt.Errorf("a selector may be at most %d bytes long", MaxPath)
 	}
-	s := &scanner{rest: path, isXML: format == XML}
+	s := &scanner{rest: path, isXML: format == XML, size: len(path)}
 	if !s.isXML && !s.skip(dollar) {
 		return nil, &PathError{At: path, Instead: "$[*]"}
 	}
@@ -223,10 +227,13 @@ func (s *scanner) filter(and *regexp.Regexp) (tests []test, ok bool) {
 		for s.skip(opener) {
 			depth++
 		}
+		from := s.size - len(s.rest)
 		next, ok := s.comparison()
 		if !ok {
 			return nil, false
 		}
+		next.number, next.from, next.to = s.comparisons, from, s.size-len(s.rest)
+		s.comparisons++
 		tests = append(tests, next)
 		for depth > 0 && s.skip(closer) {
 			depth--

@@ -41,6 +41,9 @@ type Spec struct {
 	Dates     notation.Order
 	Skip      int  // lines above the header of CSV
 	Separator byte // of its cells
+
+	wanted uint8  // a bit for each [Cause] whose rows are asked for too: see [Spec.Again]
+	causes uint32 // of each comparison
 }
 
 // MaxPath is the length of the longest selector, in bytes.
@@ -88,11 +91,20 @@ func Compile(spec Spec) (_ *Selector, err error) {
 // Select returns all that matches in a UTF-8 document, as it is written there. Values are of the types that
 // encoding/json uses, with a [json.Number] for a number. Arrays, rows and elements keep their order, and an
 // object's members come in the order of their names. A document that stops short is an error.
-func (s *Selector) Select(body []byte) ([]any, error) {
+// What it leaves out is nil, unless the spec asks for that.
+func (s *Selector) Select(body []byte) ([]any, *LeftOut, error) {
 	root, err := s.decode(body)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	values, err := s.matches(root)
+	if err != nil {
+		return nil, nil, err
+	}
+	return values, s.leftOut(root), nil
+}
+
+func (s *Selector) matches(root node) ([]any, error) {
 	w := &walk{Selector: s, left: maxSteps}
 	found, err := w.follow(s.path, root)
 	if err != nil {

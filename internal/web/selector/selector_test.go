@@ -3,6 +3,7 @@ package selector
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -29,9 +30,38 @@ func run(spec Spec, body string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	values, err := s.Select([]byte(body))
+	values, _, err := s.Select([]byte(body))
 	text, _ := json.Marshal(spec.Plain(values))
 	return string(text), err
+}
+
+func TestAnAppealIsToldWhatASelectorLeavesOut(t *testing.T) {
+	byKind := func(c Comparison) Cause {
+		if c.IsEquality {
+			return ByName
+		}
+		return ByValue
+	}
+	for _, c := range []story{
+		{inJSON("$.features[?@.mag >= 6].mag"), quakes, "[2.5 <nil>] [2 2]"},
+		{inJSON("$.features[?@.place == 'Ness' && @.mag > 3].mag"), quakes, "[2.5 6.4 <nil>] [2 4 4]"},
+		{inJSON("$.features[-1].mag"), quakes, "[2.5 6.4] [1 1]"},
+		{inJSON("$[0][?@ > 1]"), "[[1, 2], [0]]", "[1] [2]"},
+		{inJSON("$[?@.ok != false].a.b"), `[{"ok": false}, {"ok": true, "a": {"b": 1}}]`, "[map[ok:false]] [2]"},
+		{inCSV("$[?@.rain > 1].date"), weather, "[2026-01-02] [2]"},
+		{inXML("//item[level = 'Red']/level"), alerts, "[Green] [4]"},
+		{inXML("/a/n[. > 1][1]"), "<a><n>1</n><n>2</n><n>3</n></a>", "[1 3] [2 1]"},
+		{inJSON("$[?@ > 1]"), "[" + strings.Repeat("0,", mostLeftOut) + "0]", "[] []"},
+	} {
+		s, _ := Compile(c.spec.Again(byKind, ByPlace, ByValue, ByName))
+		_, left, err := s.Select([]byte(c.body))
+		if err != nil || !left.Any() || fmt.Sprint(left.Values, left.Causes) != c.want {
+			t.Errorf("%s leaves out %+v, %v; want %s", c.spec.Path, left, err, c.want)
+		}
+	}
+	if plain := inJSON("$[?@.gauge == 1]"); plain.Again(byKind, ByValue) != plain {
+		t.Error("a selector with nothing more to tell needs a fetch of its own")
+	}
 }
 
 // A story wants values, which begin with a bracket, or else an [ErrOtherForm] that has these words.
@@ -239,6 +269,9 @@ func TestTablesAsPeopleSaveThem(t *testing.T) {
 		{titled, "Rain at \"Kessa\n\nday,mm\n1,4\n", "[4]"},
 		{titled, "sep=;\nRain;\nday;mm\n1;4\n", "[4]"},
 		{titled, "Rain\nday,mm\n1,4\n2,4,5\n", "line 4 has 3 cells"},
+		{rain, "day,mm,note\n1,12,5,\n2,4,\n", "line 2 has 4 cells, and another has 3"},
+		{rain, "day,mm,note,\n1,4,,\n2,12,5,,\n", "line 3 has 5 cells, and another has 4"},
+		{rain, "day,mm\n1,4,\n2,5,\n", "[4,5]"},
 		{rain, "Day,MM\n1,4\n", "[4]"},
 		{byBars, "day, month, year|mm\n1|4\n", "[4]"},
 	})

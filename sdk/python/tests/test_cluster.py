@@ -40,7 +40,9 @@ def test_a_claim_is_asked_appealed_paid_and_reconciled(dev: Any, hall: Tallyhall
     token, holder = tallyhall.generate_holder()
     terms = policy(dev, "held")
     terms["holder"] = holder
-    hall.create(hall.publish(SOURCE)["name"], [terms])
+    # A busy machine can miss the cluster's 5 s.
+    source = SOURCE.replace("name: port_closure", "name: contested\nappeal_window: 30s")
+    hall.create(hall.publish(source)["name"], [terms])
     claimant = connect(dev, token=token)
 
     asked = claimant.ask("held", "claim/1", statement="We lay at anchor <é> & 🌊", metadata={"desk": "nørth"})
@@ -48,7 +50,7 @@ def test_a_claim_is_asked_appealed_paid_and_reconciled(dev: Any, hall: Tallyhall
     hall.appeal(asked.id, "appeal-1", "The port was open.")
     result = hall.wait(asked.id)
     assert (result.paid, result.key, result.metadata) == (1000, "claim/1", {"desk": "nørth"})
-    assert result.terms == tallyhall.terms_digest(SOURCE, terms["params"])
+    assert result.terms == tallyhall.terms_digest(source, terms["params"])
     assert hall.record(asked.id)["appeals"] != []
     assert [s["text"] for s in hall.statements(asked.id)] == ["We lay at anchor <é> & 🌊", "The port was open."]
     hall.erase("held", asked.id)

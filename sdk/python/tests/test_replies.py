@@ -25,7 +25,8 @@ def book(size: int) -> list[api.Policy]:
 def test_a_final_result_names_the_link_that_was_not_read() -> None:
     statement = cbor2.loads(b64decode(FINAL["proof"]["statement"]))
     statement[2][4] = reason = "http://a.example/correction could not be read"
-    result = client(in_turn(), public_key=PUBLIC_KEY).verifier.result(sealed(7, statement))
+    reply = httpx.Response(200, json={"status": "final", "proof": sealed(7, statement)})
+    result = client(in_turn(reply), public_key=PUBLIC_KEY).wait(FINAL["id"])
     assert isinstance(result, Final)
     assert result.reason == reason
 
@@ -225,3 +226,19 @@ def test_an_appeal_that_meets_busy_nodes_waits_for_no_silent_one() -> None:
     with pytest.raises(RefusedError):
         nodes.anywhere(Call("GET", "", lambda reply, node: 200, urgent=True), time.monotonic() + 15)
     over.set()
+
+
+def test_a_write_is_signed_past_the_logs_date_only_if_that_is_sealed() -> None:
+    date, expiries = int(time.time() + 3600) * 1000, []
+    proof = sealed(7, {15: [date, 0, 0, 0]})
+    forged = sealed(7, {15: [2 * date, 0, 0, 0]}) | {"signature": proof["signature"]}
+
+    def node(request: httpx.Request) -> httpx.Response:
+        expiries.append(int(request.headers["Tallyhall-Until"]))
+        if expiries[-1] > date:
+            return httpx.Response(404, json={"code": "not_found"})
+        return httpx.Response(503, json={"date_proof": forged if len(expiries) == 1 else proof})
+
+    with pytest.raises(RefusedError, match="404"):
+        client(node, public_key=PUBLIC_KEY).appeal("00" * 32, "key")
+    assert max(expiries) == date + 10_000

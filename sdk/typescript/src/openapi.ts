@@ -1526,10 +1526,10 @@ export interface components {
              */
             award: number;
             /**
-             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, or what is owed turns on exactly when an incident began.
+             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, what is owed turns on exactly when an incident began, or an appeal of another claim refuted its report after its last review.
              * @enum {string}
              */
-            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "beginning_in_doubt";
+            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "beginning_in_doubt" | "refuted";
             contract: string;
             /**
              * Format: date-time
@@ -1940,6 +1940,8 @@ export interface components {
         Problem: {
             /** @description Stable: programs should act on this, and not on the detail. More may be added. */
             code: string;
+            /** @description Of the log's date, if a signed write asked for a proof with Tallyhall-Prove, and has expired by that date. Sign it again, to expire later. */
+            date_proof?: components["schemas"]["Proof"];
             detail?: string;
             errors?: components["schemas"]["Fault"][] | null;
             /** @description That a question has never been asked, if an application's read of it had a challenge. */
@@ -2015,10 +2017,10 @@ export interface components {
              */
             award: number;
             /**
-             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, or what is owed turns on exactly when an incident began.
+             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, what is owed turns on exactly when an incident began, or an appeal of another claim refuted its report after its last review.
              * @enum {string}
              */
-            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "beginning_in_doubt";
+            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "beginning_in_doubt" | "refuted";
             contract: string;
             /**
              * Format: date-time
@@ -2150,7 +2152,7 @@ export interface components {
             args: unknown;
             asked: components["schemas"]["Moment"];
             /** @enum {string} */
-            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "beginning_in_doubt";
+            cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "beginning_in_doubt" | "refuted";
             contract: string;
             /** @description On request, for an ended question: the bytes that record_digest covers. */
             encoded?: string;
@@ -3389,6 +3391,10 @@ export interface operations {
                 status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
                 /** @description Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict. */
                 outcome?: "awarded" | "denied" | "inconclusive";
+                /** @description None on these applications' contracts. Part the names with commas. */
+                except_owners?: string;
+                /** @description None that this application or holder asked. */
+                except_app?: string;
                 /** @description Without an owner or a contract: also those on any contract that names you, as its holder, an asker or an appellant. Anyone can make one that does. */
                 named?: boolean;
                 /** @description Only those in dispute now. */
@@ -4010,6 +4016,10 @@ export interface operations {
                 status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
                 /** @description Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict. */
                 outcome?: "awarded" | "denied" | "inconclusive";
+                /** @description None on these applications' contracts. Part the names with commas. */
+                except_owners?: string;
+                /** @description None that this application or holder asked. */
+                except_app?: string;
                 /** @description Without an owner or a contract: also those on any contract that names you, as its holder, an asker or an appellant. Anyone can make one that does. */
                 named?: boolean;
                 /** @description Only those in dispute now. */
@@ -4110,6 +4120,10 @@ export interface operations {
                 status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
                 /** @description Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict. */
                 outcome?: "awarded" | "denied" | "inconclusive";
+                /** @description None on these applications' contracts. Part the names with commas. */
+                except_owners?: string;
+                /** @description None that this application or holder asked. */
+                except_app?: string;
                 /** @description Without an owner or a contract: also those on any contract that names you, as its holder, an asker or an appellant. Anyone can make one that does. */
                 named?: boolean;
                 /** @description Only those in dispute now. */

@@ -1,7 +1,7 @@
 // How requests are signed and sent, whatever they are about.
 import { GaveUpError, RefusedError } from "./errors.js";
 import { inFull, Nodes, nodeUrl, replyLimit, within, Witnesses } from "./nodes.js";
-import { signatureUse, Signer, type Request } from "./signing.js";
+import { expiryPast, signatureUse, Signer, type Request } from "./signing.js";
 import type { CallOptions, Problem, Receipt } from "./types.js";
 import { Verifier } from "./verifier.js";
 
@@ -139,8 +139,9 @@ export class Session {
     word?: (result: T) => string | undefined,
   ): Promise<T> {
     const witnesses = new Witnesses(this.nodes.urls.length);
+    let date = 0;
     for (const signal = this.signal(options); ;) {
-      const { until, signature } = this.author.request(request);
+      const { until, signature } = this.author.request(request, expiryPast(date));
       const headers: Record<string, string> = {
         ...this.author.headers(),
         "Tallyhall-Until": String(until),
@@ -160,11 +161,14 @@ export class Session {
           patient: request.kind === "create",
           urgent: request.kind === "appeal",
           asks: request.kind === "ask",
-          proves: (problem: Problem) => this.verifier.refusal(problem, request, signature),
+          proves: (problem: Problem) =>
+            this.verifier.expired(problem, until) > 0 || this.verifier.refusal(problem, request, signature),
         };
         return await this.nodes.anywhere(call, use.signal, witnesses.forgetRefusals());
       } catch (error) {
-        if (!(error instanceof GaveUpError) || signal.aborted) throw error;
+        const passed = error instanceof RefusedError && this.verifier.expired(error.problem, until);
+        if (passed) date = passed;
+        else if (!(error instanceof GaveUpError) || signal.aborted) throw error;
       } finally {
         use.end();
       }

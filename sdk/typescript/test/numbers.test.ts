@@ -55,10 +55,10 @@ test("a proved result has the metadata that was sealed", async () => {
   assert.deepEqual(other.metadata, { 'a"1': [-9007199254740993n, 1e30, 0.5, "7", null] });
 });
 
-test("a final result names the link that was not read", () => {
+test("a final result names the link that was not read", async () => {
   const statement = result();
   const reason = (statement.get(2)[4] = "http://a.example/correction could not be read");
-  assert.equal(client().verifier.result(sealed(1, statement)).reason, reason);
+  assert.equal((await client(sealed(1, statement)).wait(final.id, "final")).reason, reason);
 });
 
 test("blank arguments do not make a proved result unreadable", async () => {

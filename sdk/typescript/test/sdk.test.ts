@@ -104,28 +104,6 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     await assert.rejects(hall.get(questionId("acme", "never")), refusal(404));
   });
 
-  test("a holder reads and appeals what a stranger cannot see", async () => {
-    const { publicKey, token } = generateHolder();
-    const [holder, stranger] = [token, cluster.token].map(
-      (token) => new Tallyhall({ ...config, app: undefined, key: undefined, token }),
-    );
-    const { id } = await hall.ask({ contract: await insure("held", { holder: publicKey }), key: "held" });
-    await assert.rejects(stranger!.get(id), refusal(403));
-    assert.equal((await stranger!.totals({ contract: "held" })).count, 0);
-    const steps = [];
-    for await (const { type, side } of holder!.events({ owner: "acme", signal: AbortSignal.timeout(240_000) })) {
-      steps.push([type, side].join(" ").trim());
-      if (type === "question.accepted") await holder!.appeal(id, "a", "It was longer.");
-      if (type === "question.final") break;
-    }
-    assert.deepEqual(steps, [
-      "question.accepted",
-      "question.appealed claimant",
-      "question.upheld claimant",
-      "question.final",
-    ]);
-  });
-
   test("a token has its scopes, sends a claim again as it was, and is revoked", async () => {
     const claim = { contract: await insure("scoped"), key: "scoped", statement: "We lay at anchor." };
     const expires_at = new Date(Date.now() + 3600_000).toISOString();
@@ -277,16 +255,6 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     assert.ok((await hall.template(move.template)).retired);
   });
 
-  test("an appeal can be sent again, even after the end", async () => {
-    const { id } = await hall.ask({ contract: await insure("appealed"), key: "appealed" });
-    await hall.wait(id, "accepted");
-    await hall.appeal(id, "a", "too long");
-    await hall.wait(id, "final");
-    assert.equal((await hall.appeal(id, "a", "too long")).status, "final");
-    await assert.rejects(hall.appeal(id, "b", "too late"), refusal(409));
-    assert.equal((await hall.record(id)).appeals?.length, 1);
-  });
-
   test("a webhook is retried until it is taken, and proves itself", async (t) => {
     const [secret, node] = [`whsec_${randomBytes(32).toString("base64")}`, cluster.nodes[0]!.url];
     const deliveries: Event[] = [];
@@ -317,6 +285,43 @@ describe("on a healthy cluster", { concurrency: true }, () => {
     assert.equal((await hall.webhooks(node)).length, 1);
     await hall.removeWebhook(node, "books");
     await assert.rejects(hall.webhook(node, "books"), refusal(404));
+  });
+});
+
+// An appeal must be in time. So these share the one thread with no other test's proofs, and do not use the cluster's window of 5 s.
+describe("within a window", { concurrency: true }, () => {
+  before(() => hall.publish(template.replace("name: generous", "name: contested\nappeal_window: 30s")));
+
+  test("a holder reads and appeals what a stranger cannot see", async () => {
+    const { publicKey, token } = generateHolder();
+    const [holder, stranger] = [token, cluster.token].map(
+      (token) => new Tallyhall({ ...config, app: undefined, key: undefined, token }),
+    );
+    const { id } = await hall.ask({ contract: await insure("held", { holder: publicKey }, "contested"), key: "held" });
+    await assert.rejects(stranger!.get(id), refusal(403));
+    assert.equal((await stranger!.totals({ contract: "held" })).count, 0);
+    const steps = [];
+    for await (const { type, side } of holder!.events({ owner: "acme", signal: AbortSignal.timeout(240_000) })) {
+      steps.push([type, side].join(" ").trim());
+      if (type === "question.accepted") await holder!.appeal(id, "a", "It was longer.");
+      if (type === "question.final") break;
+    }
+    assert.deepEqual(steps, [
+      "question.accepted",
+      "question.appealed claimant",
+      "question.upheld claimant",
+      "question.final",
+    ]);
+  });
+
+  test("an appeal can be sent again, even after the end", async () => {
+    const { id } = await hall.ask({ contract: await insure("appealed", {}, "contested"), key: "appealed" });
+    await hall.wait(id, "accepted");
+    await hall.appeal(id, "a", "too long");
+    await hall.wait(id, "final");
+    assert.equal((await hall.appeal(id, "a", "too long")).status, "final");
+    await assert.rejects(hall.appeal(id, "b", "too late"), refusal(409));
+    assert.equal((await hall.record(id)).appeals?.length, 1);
   });
 });
 

@@ -129,3 +129,16 @@ test("a question is proved unknown only to its own reader", () => {
   assert.throws(() => verifier().unknown(problem, "00".repeat(16), vectors.challenge), BadProofError);
   assert.throws(() => verifier().unknown(problem, of, "00".repeat(16)), BadProofError);
 });
+
+test("a write is signed again, past a sealed date of the log", async (t) => {
+  const date = 1_800_000_007_000;
+  t.mock.method(Date, "now", () => date - 3_600_000 + Math.round(performance.now()));
+  const fetch: typeof globalThis.fetch = async (_, init) =>
+    new Headers(init?.headers).get("Tallyhall-Until") === String(date + 10_000)
+      ? Response.json({ code: "not_found" }, { status: 404 })
+      : Response.json({ date_proof: vectors.unknown.problem.open_proof.time }, { status: 503 });
+  const { network, public_key: publicKey } = vectors;
+  const { token } = vectors.tokens[0];
+  const hall = new Tallyhall({ nodes: ["http://127.0.0.1"], network, publicKey, token, fetch, timeout: 10_000 });
+  await assert.rejects(hall.appeal("00".repeat(32), "key", ""), { code: "not_found" });
+});

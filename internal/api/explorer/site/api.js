@@ -30,7 +30,21 @@ async function send(path, request = {}) {
 // call returns a reply's JSON, or throws an error that has its status.
 export const call = async (path, request) => JSON.parse(await (await send(path, request)).text(), exactly);
 
-export const post = (path, key, body) => call(path, { method: "POST", headers: { "Idempotency-Key": key, "Content-Type": "application/json" }, body });
+export const retryPause = 1000;
+const retryFor = 30_000; // and no longer, since its sender may need another node in time
+
+// post sends the very same request again while the node says 503, as it does when the log stalls.
+export async function post(path, key, body) {
+  const request = { method: "POST", headers: { "Idempotency-Key": key, "Content-Type": "application/json" }, body }, until = Date.now() + retryFor;
+  for (;;) {
+    try {
+      return await call(path, request);
+    } catch (error) {
+      if (error.status !== 503 || Date.now() > until) throw error;
+    }
+    await new Promise(resolve => setTimeout(resolve, retryPause));
+  }
+}
 
 // A plain link could not carry the token.
 export async function download(path, name) {

@@ -10,18 +10,33 @@ const shown = 8, searched = 300, minute = 60_000, day = 1440 * minute;
 const fromNow = span => new Date(now() + span).toJSON();
 const deadline = q => q.windows[sideOf(q)].appealable_until;
 
+// ofOthers reads on without the payers that it has met, so that no payer's claims hide another's. It has a next if it may have left some unread.
+async function ofOthers(filter) {
+  const questions = [], met = new Set([session.app]);
+  let cursor, next;
+  do {
+    const page = await fill("questions", { ...filter, named: true, except_app: session.app, except_owners: [...met].join() }, cursor, searched);
+    questions.push(...page.questions);
+    for (const q of page.questions) met.add(q.owner);
+    next ??= page.next;
+    cursor = page.questions.length > 0 && page.next;
+  } while (cursor && met.size <= shown);
+  return { questions, next };
+}
+
 // Lists come newest first, so to find the soonest among thousands it narrows the span until they fit.
-async function closingSoonest(named, belongs) {
-  let some = [], sum;
+async function closingSoonest(named) {
+  const some = new Map();
+  let sum;
   for (const span of [day, 60 * minute, 5 * minute]) {
-    const end = fromNow(span), { questions: eitherSides, next } = await fill("questions", { window_ends_before: end, named }, "", searched);
-    const questions = eitherSides.filter(q => belongs(q) && Date.parse(deadline(q)) < Date.parse(end));
+    const end = fromNow(span), filter = { window_ends_before: end };
+    const { questions: eitherSides, next } = await (named ? ofOthers(filter) : fill("questions", filter, "", searched));
+    const questions = eitherSides.filter(q => Date.parse(deadline(q)) < Date.parse(end));
     sum ??= { count: questions.length, next };
-    if (questions.length >= shown || !some.length) some = questions;
-    else some = [...questions, ...some.filter(q => !questions.some(sooner => sooner.id === q.id))];
+    for (const q of questions) some.set(q.id, q);
     if (!next) break;
   }
-  return { sum, next: sum.next, questions: some.sort((a, b) => Date.parse(deadline(a)) - Date.parse(deadline(b))) };
+  return { sum, next: sum.next, questions: [...some.values()].sort((a, b) => Date.parse(deadline(a)) - Date.parse(deadline(b))) };
 }
 
 const all = [
@@ -40,21 +55,20 @@ export function queues() {
   return { title: "Queues", view: () => [heading("What needs a person", "Queues"), all.map(queue)] };
 }
 
-// You may have to appeal on any policy that names you. But anyone can make one that does, so those stand apart from your own.
-const isOwn = q => q.owner === session.app || q.app === session.app, onlyNamesYou = q => !isOwn(q);
-
 function payersInTurn(questions) {
-  const turn = q => questions.filter(other => other.owner === q.owner).indexOf(q);
+  const turns = new Map(), turn = ({ owner }) => turns.set(owner, (turns.get(owner) ?? 0) + 1).get(owner);
   return questions.map(q => [turn(q), q]).sort(([a], [b]) => a - b).map(([, q]) => q);
 }
 
-async function latest(filter, belongs) {
-  const { questions, next } = await fill("questions", filter, "", filter.named ? searched : shown), found = questions.filter(belongs);
-  return { questions: found, next, sum: filter.named ? { count: found.length, next } : undefined };
+async function latest(filter, named) {
+  if (!named) return fill("questions", filter, "", shown);
+  const { questions, next } = await ofOthers(filter);
+  return { questions, next, sum: { count: questions.length, next } };
 }
 
-function queue({ title, about, filter, load = (named, belongs) => latest({ named, ...filter() }, belongs), last, more, moreText = "See all" }) {
-  const own = lazily(title, () => load(false, isOwn)), others = lazily(title + " of others", () => load(true, onlyNamesYou));
+// You may have to appeal on any policy that names you. But anyone can make one that does, so those stand apart from your own.
+function queue({ title, about, filter, load = named => latest(filter(), named), last, more, moreText = "See all" }) {
+  const own = lazily(title, () => load(false)), others = lazily(title + " of others", () => load(true));
   const mine = own?.questions.slice(0, shown) ?? [], theirs = payersInTurn(others?.questions ?? []).slice(0, shown), listed = mine.length + theirs.length, loaded = own && others;
   const sum = own?.sum || mine.length === shown && lazily(title + " in all", () => totals(filter())) || { count: mine.length, next: own?.next };
   const unread = sum.next || others?.next, size = number(sum.count + (others?.sum.count ?? 0)) + (unread ? "+" : "");

@@ -1,6 +1,6 @@
 // Signing in. A stranger sees only the network, and the policies that are public.
 import { el } from "./dom.js";
-import { call, session } from "./api.js";
+import { call, retryPause, session } from "./api.js";
 import { onSubmit, open } from "./dialog.js";
 import { button, link, party } from "./parts.js";
 
@@ -19,10 +19,19 @@ export function signInOrOut() {
   location.reload();
 }
 
+// A node that is a moment behind says 503. A page would refresh, so this is sent again too, until the dialog is closed or edited.
+function retrySoon(token) {
+  setTimeout(() => { if (form.closest("dialog").open && form.token.value.trim() === token) form.requestSubmit(); }, retryPause);
+}
+
 onSubmit(form, async () => {
   const token = form.token.value.trim();
   if (!/^th_[!-~]+$/.test(token)) throw new Error("That is not a token. A token begins with th_.");
-  const { app, key } = await call("account", { headers: { Authorization: "Bearer " + token } });
+  const { app, key } = await call("account", { headers: { Authorization: "Bearer " + token } }).catch(error => {
+    if (error.status !== 503) throw error;
+    retrySoon(token);
+    throw new Error(error.message + ". Trying again…");
+  });
   sessionStorage.setItem("session", JSON.stringify(Object.assign(session, { token, app, scopes: key.scopes })));
   form.reset();
   showWho();

@@ -655,6 +655,7 @@ class PolicyChange(TypedDict):
 
 class Problem(TypedDict):
     code: str
+    date_proof: NotRequired[Proof]
     detail: NotRequired[str]
     errors: NotRequired[list[Fault] | None]
     open_proof: NotRequired[OpenProof]
@@ -675,7 +676,7 @@ class Question(TypedDict):
     args: Any
     asked_at: str
     award: int
-    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move", "beginning_in_doubt"]]
+    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move", "beginning_in_doubt", "refuted"]]
     contract: str
     cover_from: NotRequired[str]
     disputed: bool
@@ -856,7 +857,7 @@ class Glance(TypedDict):
     args: Any
     asked_at: str
     award: int
-    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move", "beginning_in_doubt"]]
+    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move", "beginning_in_doubt", "refuted"]]
     contract: str
     cover_from: NotRequired[str]
     disputed: bool
@@ -955,7 +956,7 @@ class Record(TypedDict):
     appeals: list[Appeal] | None
     args: Any
     asked: Moment
-    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move", "beginning_in_doubt"]]
+    cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move", "beginning_in_doubt", "refuted"]]
     contract: str
     encoded: NotRequired[str]
     encoded_hearings: NotRequired[str]

@@ -14,7 +14,8 @@ from urllib.parse import quote, urlencode
 from .errors import GaveUpError, RefusedError
 from .models import Receipt
 from .nodes import REPLY_LIMIT, Call, Nodes, Witnesses, in_full, node_url
-from .signing import SIGNATURE_USE, Kind, Request, Signer, timestamp
+from .openapi import Problem
+from .signing import SIGNATURE_USE, Kind, Request, Signature, Signer, expiry_past, timestamp
 from .verifier import Verifier
 
 T = TypeVar("T")
@@ -108,10 +109,10 @@ class Session:
         word: Callable[[T], str | None] = lambda result: None,
     ) -> T:
         """Believe is given a reply, and when the signature that it answers expires."""
-        deadline, witnesses = self.deadline(), Witnesses(len(self.nodes.urls))
+        deadline, witnesses, date = self.deadline(), Witnesses(len(self.nodes.urls)), 0
         while True:
             witnesses.forget_refusals()
-            signed = self.author.sign(request)
+            signed = self.author.sign(request, expiry_past(date))
             headers = self.author.headers() | {"Tallyhall-Until": str(signed.until), "Tallyhall-Signature": signed.signature}
             headers["Tallyhall-Prove"] = "refusal"
             if request.key:
@@ -122,12 +123,19 @@ class Session:
 
             patient, urgent = request.kind == Kind.CREATE, request.kind == Kind.APPEAL
             call = Call(method, path, heed, headers.copy, body, patient=patient, write=True, urgent=urgent, word=word)
-            call = replace(call, asks=request.kind == Kind.ASK, proves=partial(self.verifier.refusal, request, signed.signature))
+            call = replace(call, asks=request.kind == Kind.ASK, proves=partial(self._proves, request, signed))
             try:
                 return self.nodes.anywhere(call, min(deadline, self.deadline(SIGNATURE_USE)), witnesses)
             except GaveUpError:
                 if time.monotonic() >= deadline:
                     raise
+            except RefusedError as refusal:
+                date = self.verifier.expired(signed.until, refusal.problem)
+                if not date:
+                    raise
+
+    def _proves(self, request: Request, signed: Signature, problem: Problem) -> bool:
+        return self.verifier.expired(signed.until, problem) > 0 or self.verifier.refusal(request, signed.signature, problem)
 
     def receipt(self, reply: Any, request: Request) -> Receipt:
         return self.verifier.receipt(reply.get("receipt", {}).get("proof"), request)

@@ -60,6 +60,7 @@ class Request:
         return hash_of("request", *parts)
 
 
+PAST_DATE = 10
 SIGNATURE_LIFE = 300
 SIGNATURE_USE = 120
 """How long a signature is sent, before a new one is made. The rest of its life allows for a slow clock.
@@ -91,6 +92,11 @@ def hash_of(purpose: str, *parts: str | bytes) -> bytes:
 def _root(digests: Sequence[bytes]) -> bytes:
     half = len(digests) // 2
     return hash_of("bundle", _root(digests[:half]), _root(digests[half:])) if half else digests[0]
+
+
+def expiry_past(date: int) -> int:
+    """Returns an expiry that outlasts a date of the log too. One that is ahead hardly moves."""
+    return max(_expiry(None), date + 1000 * PAST_DATE)
 
 
 def _expiry(until: int | None) -> int:

@@ -1,0 +1,105 @@
+package desk
+
+import (
+	"regexp"
+	"slices"
+	"sort"
+	"strings"
+	"unicode/utf8"
+)
+
+var (
+	cellOfLine = regexp.MustCompile(`\S+( \S+)*`)
+	// mayWrap finds two words, and isProse three. A justified line has wide spaces too, but between all of its words.
+	mayWrap = regexp.MustCompile(`\pL\S* | \S*\pL|[\p{Han}\p{Hiragana}\p{Katakana}]{6}`)
+	isProse = regexp.MustCompile(`\pL\S* .* .*\pL|[\p{Han}\p{Hiragana}\p{Katakana}]{6}`)
+	// isLoneWord finds one that is no name and ends no clause, so that it may belong to the sentence beside it.
+	isLoneWord = regexp.MustCompile(`^(\p{Ll}[\pL'’]*|\p{Lu}{2,})$`)
+)
+
+// A cell is a part of a line that wide spaces set off.
+type cell struct {
+	words      string
+	from, to   int  // in characters
+	under      int  // the cell of the next line that alone is in line with it, or 0
+	isInColumn bool // it has a cell of its own over it, or it begins prose or a column of three lines. It is no lone word, and no figure over another.
+}
+
+// columnsOf returns the texts that run down a page beside others, as a PDF's prose does where it cannot be told from a table.
+//
+// Invariant: the only words that a text passes over are those of other columns. A word that merely stands apart may be a "not".
+func columnsOf(page string) (texts []string) {
+	if !strings.Contains(page, "  ") {
+		return nil
+	}
+	cells := cellsOf(page)
+	isTaken := make([]bool, len(cells))
+	for first := range cells {
+		var lines []string
+		for i := first; !isTaken[i]; i = cells[i].under {
+			lines, isTaken[i] = append(lines, cells[i].words), true
+			if cells[i].under == 0 || !mayWrap.MatchString(cells[i].words) || slices.ContainsFunc(cells[i+1:cells[i].under], func(c cell) bool { return !c.isInColumn }) {
+				break
+			}
+		}
+		if len(lines) > 1 {
+			texts = append(texts, strings.Join(lines, "\n"))
+		}
+	}
+	return texts
+}
+
+// cellsOf returns a page's cells in its order, each linked to the one under it.
+func cellsOf(page string) (cells []cell) {
+	var starts []int // of each line so far
+	for line := range strings.Lines(page) {
+		here, read, to := len(cells), 0, 0
+		for _, at := range cellOfLine.FindAllStringIndex(line, -1) {
+			from, words := to+at[0]-read, line[at[0]:at[1]]
+			read, to = at[1], from+utf8.RuneCountInString(words)
+			cells = append(cells, cell{words: words, from: from, to: to})
+		}
+		starts = append(starts, here)
+		for i := here; i < len(cells); i++ {
+			linkUpward(cells, starts, i)
+		}
+	}
+	for i, c := range cells {
+		if c.under > 0 && (cells[c.under].under > 0 || isProse.MatchString(c.words)) {
+			cells[i].isInColumn = true
+		}
+		if endsRow := c.under > 0 && c.isFigure() && cells[c.under].isFigure(); endsRow || isLoneWord.MatchString(c.words) {
+			cells[i].isInColumn = false
+		}
+	}
+	return cells
+}
+
+func (c cell) isFigure() bool {
+	return startsWithDigit(strings.TrimLeft(c.words, "+-−$€£")) && !isProse.MatchString(c.words)
+}
+
+// linkUpward looks over a cell of the last line. A value in the middle of a tall row has its heading some lines above.
+func linkUpward(cells []cell, starts []int, i int) {
+	const mostLines = 8
+	last := len(starts) - 1
+	for line := last - 1; line >= max(0, last-mostLines); line-- {
+		over, count := inLine(cells[starts[line]:starts[line+1]], cells[i])
+		if count == 0 {
+			continue
+		}
+		above := &cells[starts[line]+over]
+		_, below := inLine(cells[starts[last]:], *above)
+		cells[i].isInColumn = count == 1 && below == 1
+		if cells[i].isInColumn && line == last-1 {
+			above.under = i
+		}
+		return
+	}
+}
+
+// inLine finds the first cell of a line that is over or under another, and counts them. If there are several, no gutter runs through both lines.
+func inLine(line []cell, c cell) (first, count int) {
+	first = sort.Search(len(line), func(i int) bool { return line[i].to > c.from })
+	return first, sort.Search(len(line)-first, func(i int) bool { return line[first+i].from >= c.to })
+}
