@@ -45,21 +45,8 @@ func spelledLimit(state, settle node) string {
 	return ""
 }
 
-// aggregateDeductible matches a settle.pay that takes one off, and perhaps a share of the rest, once its spaces are removed.
-var aggregateDeductible = regexp.MustCompile(`^math\.greatest\(award-math\.greatest\((?:params\.\w+|\d+)-state\.(\w+),0\),0\)(?:[*/](?:params\.\w+|\d+))*$`)
-
 // RationsByState reports whether one outcome's change of state could lessen what settle.pay gives another.
-func (t *Template) RationsByState() bool {
-	if !t.PayReadsState() {
-		return false
-	}
-	match := aggregateDeductible.FindStringSubmatch(withoutSpaces(t.pay.source))
-	if match == nil {
-		return true
-	}
-	update := t.update[t.state.index(match[1])]
-	return update == nil || withoutSpaces(update.source) != "state."+match[1]+"+award"
-}
+func (t *Template) RationsByState() bool { return t.PayReadsState() && t.deductible.amount == nil }
 
 func withoutSpaces(source string) string { return strings.Join(strings.Fields(source), "") }
 
@@ -83,7 +70,7 @@ func (t *Terms) MayCheapen(next *Terms) bool {
 	return sum(next) < sum(t)
 }
 
-// payParams returns those that settle.pay reads, itself or through the state.
+// payParams returns those that the deductible reads, and those that settle.pay reads, itself or through the state.
 func (t *Template) payParams() fieldSet {
 	read, seen := []*program{t.pay}, make([]bool, len(t.state.fields))
 	for next := 0; next < len(read); next++ {
@@ -93,15 +80,19 @@ func (t *Template) payParams() fieldSet {
 			}
 		}
 	}
-	return usesOf(read...).params
+	return usesOf(append(read, t.deductible.programs()...)...).params
 }
 
 // MayAmend checks new terms for the same period of cover. Claims come in any order and none is
 // settled twice, so all of a period's must meet the same settle.pay.
 func (t *Terms) MayAmend(next *Terms) error {
 	if name := t.firstChanged(next, t.template.payParams()); name != "" {
+		reader := "settle.pay"
+		if t.template.pay == nil {
+			reader = "the deductible"
+		}
 		return &Error{
-			Field: "params." + name, Problem: "settle.pay depends on it, so it cannot change within a period of cover",
+			Field: "params." + name, Problem: reader + " depends on it, so it cannot change within a period of cover",
 			Fix: "end the period and renew the policy with it, or use it only in award or limit",
 		}
 	}

@@ -27,7 +27,7 @@ func (c *Case) Pay(basis payout.Basis, ruling Ruling, a Answer) (payout.Payment,
 
 func (c *Case) payOn(basis payout.Basis, ruling Ruling, reading *object) (payout.Payment, error) {
 	t := c.template
-	deducts := t.PayReadsState() && !t.RationsByState()
+	deducts := t.payAsDeductible() != nil
 	return payout.Settle(ruling.Award, basis, payout.Terms{Once: t.Sole(), Stateful: t.PayReadsState(), Deducts: deducts, Pay: func(state []byte, due int64) (_ int64, err error) {
 		if t.pay == nil {
 			return due, nil

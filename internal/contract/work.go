@@ -78,7 +78,7 @@ func (p *parser) divideWork() (w Work) {
 	for _, initial := range p.initial {
 		w.Policy += initial.work
 	}
-	w.Policy += workOf(p.limit)
+	w.Policy += workOf(p.limit) + workOf(p.deductible.programs()...)
 	w.Settle = workOf(p.pay) + workOf(p.update...)
 	ruling := workOf(p.award, p.premature, p.earliest, p.deadline)
 	w.Question = p.work - w.Policy + rulings*max(ruling-ordinaryRuling, 0) + comparisons*max(workOf(p.predicates()...)-ordinaryComparison, 0)
