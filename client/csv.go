@@ -19,7 +19,7 @@ func (q *Question) CSV() []string {
 		ended = q.EndedAt.Format(time.RFC3339Nano)
 	}
 	return []string{
-		q.ID, inert(q.Key), q.App, q.Contract, q.Template, string(q.Status), string(q.Outcome()), position,
+		q.ID, inert(q.Key), q.App, q.Contract, q.Template, string(q.Status), string(q.Outcome), position,
 		strconv.FormatInt(q.Award, 10), strconv.FormatInt(q.Paid, 10), q.AskedAt.Format(time.RFC3339Nano), ended,
 		q.Note, inert(q.Reason), string(q.Answer), string(q.Args), string(q.Metadata), q.Owner,
 		strconv.FormatUint(q.Tokens.Input, 10), strconv.FormatUint(q.Tokens.Output, 10),

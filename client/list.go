@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -29,28 +28,6 @@ const (
 	AnyOpen  Status = "open"
 	AnyEnded Status = "ended"
 )
-
-// An Outcome sorts the questions that have an answer by what it means for the claimant.
-type Outcome string
-
-const (
-	OutcomeAwarded      Outcome = "awarded"      // the answer is worth something
-	OutcomeDenied       Outcome = "denied"       // it is worth nothing
-	OutcomeInconclusive Outcome = "inconclusive" // it is too early, or the sources conflict
-)
-
-// Outcome returns "" for a question that has no answer.
-func (q *Question) Outcome() Outcome {
-	switch {
-	case len(q.Answer) == 0:
-		return ""
-	case q.Award > 0:
-		return OutcomeAwarded
-	case bytes.HasPrefix(q.Answer, []byte(`{"inconclusive"`)):
-		return OutcomeInconclusive
-	}
-	return OutcomeDenied
-}
 
 // A Filter picks questions for a list. The zero Filter picks all that the client may read.
 type Filter struct {

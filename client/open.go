@@ -36,7 +36,7 @@ func (p *OpenProof) answers(challenge record.Challenge) error {
 // Entered shows an open question, given the payer's window and the claimant's as dates.
 func Entered(e *record.Entry, windows [2]record.Window) Question {
 	q := Sealed(&e.State)
-	q.Status, q.EndedAt, q.Terms, q.RecordDigest = Pending, time.Time{}, "", ""
+	q.Status, q.Outcome, q.EndedAt, q.Terms, q.RecordDigest = Pending, "", time.Time{}, "", ""
 	q.Disputed, q.AppealsHeard, q.Overturns = e.Disputed, e.Heard, e.Overturns
 	if len(q.Answer) == 0 {
 		return q

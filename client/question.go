@@ -27,11 +27,12 @@ func (s Status) Ended() bool { return s == Final || s == Undetermined }
 // Once it has ended, its Proof vouches for every field that is set. Until then
 // it may still change, and nobody should pay out on it.
 type Question struct {
-	ID       string `json:"id" doc:"It follows from the application and the key."`
-	Contract string `json:"contract"`
-	Owner    string `json:"owner" doc:"The application that made the contract, and pays on it."`
-	Template string `json:"template"`
-	Status   Status `json:"status" enum:"pending,accepted,final,undetermined"`
+	ID       string  `json:"id" doc:"It follows from the application and the key."`
+	Contract string  `json:"contract"`
+	Owner    string  `json:"owner" doc:"The application that made the contract, and pays on it."`
+	Template string  `json:"template"`
+	Status   Status  `json:"status" enum:"pending,accepted,final,undetermined"`
+	Outcome  Outcome `json:"outcome,omitempty" enum:"awarded,denied,unresolved" doc:"Once it has ended. It is denied only if the evidence settles that nothing is owed. It is unresolved if the question is undetermined, or the evidence does not settle the sum, even where a part was paid. It follows from what the proof covers."`
 
 	App           string          `json:"app" doc:"The application or the holder that asked."`
 	Key           string          `json:"key" doc:"The idempotency key that it was asked under, such as a claim number."`
@@ -105,7 +106,7 @@ type Behind struct {
 // Sealed shows an ended question. It holds nothing that a proof would not cover.
 func Sealed(r *record.Result) Question {
 	q := Question{
-		ID: r.Question.String(), Contract: r.Contract, Owner: r.Owner, Template: r.Bound.Template, Status: Undetermined,
+		ID: r.Question.String(), Contract: r.Contract, Owner: r.Owner, Template: r.Bound.Template, Status: Undetermined, Outcome: OutcomeUnresolved,
 		App: r.Asked.App, Key: r.Asked.Key, Args: r.Asked.Args, Metadata: r.Asked.Metadata, Links: r.Asked.Links,
 		StatementHash: hex.EncodeToString(r.Asked.Text), Request: r.Request.String(), AskedAt: time.UnixMilli(r.AskedAt).UTC(),
 		Rounds: r.Rounds, Position: r.Position, Answer: r.Answer, Ranges: r.Ranges, Note: r.Note, Award: r.Award, Paid: r.Paid, Tokens: TokensOf(r.Tokens),
@@ -118,7 +119,7 @@ func Sealed(r *record.Result) Question {
 		q.Args = json.RawMessage("{}")
 	}
 	if r.Final {
-		q.Status = Final
+		q.Status, q.Outcome = Final, OutcomeOf(r.Answer, r.Award, r.Paid, r.Note)
 	}
 	if len(q.Answer) > 0 && len(q.Ranges) == 0 {
 		q.Ranges = json.RawMessage("{}")

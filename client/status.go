@@ -93,7 +93,7 @@ func (c *Client) witnessedPage(ctx context.Context, k *call[QuestionList], scope
 	var page *QuestionList
 	listed := witnesses{}
 	word := func(q *Question) string {
-		return inFull(&[]any{q.ID, q.Contract, q.Owner, q.App, q.Key, q.Status, q.RecordDigest, q.Paid})
+		return inFull(&[]any{q.ID, q.Contract, q.Owner, q.App, q.Key, q.Status, q.RecordDigest, q.Outcome, q.Paid})
 	}
 	k.check, k.word = checkPage, answered
 	k.heed = func(node int, reply *QuestionList) {

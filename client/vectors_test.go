@@ -36,6 +36,7 @@ type vectors struct {
 
 	Receipts []*client.Receipt `json:"receipts"`
 	Results  []provedResult    `json:"results"`
+	Outcomes []client.Question `json:"outcomes"`
 
 	Challenge string            `json:"challenge"`
 	Open      []client.Question `json:"open"`
@@ -160,6 +161,7 @@ func makeVectors(t *testing.T) *vectors {
 	}
 	v.prove(n, bound, plain, full, appeal)
 	v.proveOpen(n, plain, full)
+	v.proveOutcomes(n, bound)
 	return v
 }
 
@@ -221,6 +223,22 @@ func (v *vectors) prove(n *network, bound record.Binding, plain, full, appeal *r
 	spoil("its signature is the point at infinity", func(p *client.Proof) { p.Signature = append([]byte{0xc0}, make([]byte, 47)...) })
 	spoil("its signature is negated", func(p *client.Proof) { p.Signature[0] ^= 0x20 })
 	spoil("it is of a receipt, and not of a result", func(p *client.Proof) { *p = proof(0) })
+}
+
+// proveOutcomes seals a result of each of the [endings].
+func (v *vectors) proveOutcomes(n *network, bound record.Binding) {
+	var statements []record.Statement
+	for i, e := range endings {
+		result := e.result()
+		result.Bound = bound
+		statements = append(statements, record.Statement{Result: result, Seq: uint64(100 + i)})
+	}
+	proof := n.sealAt(50, statements)
+	for leaf, statement := range statements {
+		q := client.Sealed(statement.Result)
+		q.Proof = new(proof(leaf))
+		v.Outcomes = append(v.Outcomes, q)
+	}
 }
 
 func (n *network) sealAt(height uint64, statements []record.Statement) (proof func(leaf int) client.Proof) {

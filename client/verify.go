@@ -90,7 +90,8 @@ func (v *Verifier) Statement(proof Proof) (record.Statement, error) {
 }
 
 // Result checks every field of an ended question against its proof, the
-// receipt aside. Its JSON may have been reformatted, but not changed.
+// receipt aside. Its JSON may have been reformatted, but not changed. If it has no
+// Outcome, as in a file that an earlier release saved, it is given the proved one.
 func (v *Verifier) Result(q *Question) error {
 	_, err := v.result(q)
 	return err
@@ -108,6 +109,9 @@ func (v *Verifier) result(q *Question) (*record.Statement, error) {
 	}
 	sealed := Sealed(statement.Result)
 	sealed.Proof, sealed.Receipt = q.Proof, q.Receipt
+	if q.Outcome == "" {
+		q.Outcome = sealed.Outcome
+	}
 	return &statement, sameFields(q, &sealed)
 }
 
@@ -216,8 +220,8 @@ func (q *Question) CheckOpen() error {
 	switch {
 	case q.Status != Pending && q.Status != Accepted:
 		return fmt.Errorf("%w: unknown status %q", ErrBadProof, q.Status)
-	case q.Paid != 0 || q.Proof != nil:
-		return fmt.Errorf("%w: a question that is %s has no payment or proof", ErrBadProof, q.Status)
+	case q.Paid != 0 || q.Proof != nil || q.Outcome != "":
+		return fmt.Errorf("%w: a question that is %s has no outcome, payment or proof", ErrBadProof, q.Status)
 	}
 	return nil
 }

@@ -214,6 +214,8 @@ func (c outcome) tell() {
 		fmt.Printf("%s on %s: ended again (%s, %d), and has been paid before; a person must look at it\n", c.Reference, q.Contract, q.Status, q.Paid)
 	case c.Held:
 		fmt.Printf("%s on %s: %d is held, since a recovery undid a payout on this policy; a person must look at it\n", c.Reference, q.Contract, q.Paid)
+	case q.Status == client.Final && q.Outcome == client.OutcomeUnresolved:
+		fmt.Printf("%s on %s: pay %d, but the evidence does not settle what is owed; a person must look at it\n", c.Reference, q.Contract, q.Paid)
 	case q.Status == client.Final && q.Note != "":
 		fmt.Printf("%s on %s: pay %d (%s)\n", c.Reference, q.Contract, q.Paid, q.Note)
 	case q.Status == client.Final:

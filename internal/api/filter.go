@@ -17,7 +17,7 @@ type Filter struct {
 	App      string `query:"app" maxLength:"128" doc:"Only those that this application or holder asked."`
 	Key      string `query:"key" maxLength:"300" doc:"Only those asked under this idempotency key, by anyone."`
 	Status   string `query:"status" enum:"open,pending,accepted,ended,final,undetermined" doc:"open is pending or accepted; ended is final or undetermined."`
-	Outcome  string `query:"outcome" enum:"awarded,denied,inconclusive" doc:"Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict."`
+	Outcome  string `query:"outcome" enum:"awarded,denied,unresolved,inconclusive" doc:"Only those with this outcome. An accepted question counts by its answer so far. inconclusive picks the unresolved ones that were too early, or whose sources conflict."`
 
 	ExceptOwners string `query:"except_owners" maxLength:"2048" doc:"None on these applications' contracts. Part the names with commas."`
 	ExceptApp    string `query:"except_app" maxLength:"128" doc:"None that this application or holder asked."`
@@ -45,11 +45,12 @@ func (f *Filter) wantsEnded() bool {
 
 func (f *Filter) passes(q *client.Question) bool {
 	status := matches(f.Status, string(q.Status)) || f.Status == "ended" && q.Status.Ended() || f.Status == "open" && !q.Status.Ended()
-	names := matches(contract.CanonicalRef(f.Template), q.Template) && matches(f.Owner, q.Owner) && matches(f.App, q.App) && matches(f.Key, q.Key) && matches(f.Outcome, string(q.Outcome()))
+	names := matches(contract.CanonicalRef(f.Template), q.Template) && matches(f.Owner, q.Owner) && matches(f.App, q.App) && matches(f.Key, q.Key)
+	outcome := f.Outcome == "" || client.Outcome(f.Outcome).Picks(q)
 	flags := (!f.Disputed || q.Disputed) && (!f.Parked || q.Parked != nil) && (!f.Paid || q.Paid > 0)
 	times := within(q.AskedAt, f.AskedAfter, f.AskedBefore) && within(q.EndedAt, f.EndedAfter, f.EndedBefore) &&
 		within(q.AppealableUntil, time.Time{}, f.AppealableBefore) && f.windowEnds(q.Windows)
-	return status && names && flags && times && !f.leavesOut(q.Owner, q.App)
+	return status && outcome && names && flags && times && !f.leavesOut(q.Owner, q.App)
 }
 
 func (f *Filter) leavesOut(owner, asker string) bool {

@@ -81,7 +81,7 @@ func offer(known []string, typed string) (offered []string) {
 var flagChoices = map[string][]string{
 	"wait":    {"accepted", "heard", "final"},
 	"scope":   client.AllScopes(),
-	"outcome": {"awarded", "denied", "inconclusive"},
+	"outcome": {"awarded", "denied", "unresolved", "inconclusive"},
 }
 
 // completeFlags teaches a command, and those under it, the values of its flags.

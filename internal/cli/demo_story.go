@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -150,6 +151,8 @@ func verdict(q *client.Question) string {
 	switch {
 	case q.Status != client.Final:
 		return fmt.Sprintf("%s: undetermined: %s", q.Contract, q.Reason)
+	case q.Outcome == client.OutcomeUnresolved:
+		return fmt.Sprintf("%s: final, unresolved, paid %d: %s", q.Contract, q.Paid, cmp.Or(q.Note, string(q.Answer)))
 	case q.Paid > 0:
 		return fmt.Sprintf("%s: final, paid %d", q.Contract, q.Paid)
 	case q.Note != "":

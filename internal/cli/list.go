@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -30,7 +31,7 @@ A list is a node's word; show, events and verify check proofs.
 
 It has those on your own contracts, and those that you asked. For the rest of a
 contract that names you or is public, give --contract, or --owner, which may be '*'.`,
-		Example: `  tallyhall questions --status undetermined
+		Example: `  tallyhall questions --outcome unresolved
   tallyhall questions --owner acme --paid --ended-after 2027-01-04 --ended-before 2027-01-05 --csv > payouts.csv
   tallyhall questions --owner acme --template port_closure --totals`,
 		Args: cobra.NoArgs,
@@ -43,8 +44,8 @@ contract that names you or is public, give --contract, or --owner, which may be 
 		if asCSV {
 			return s.csv(questions)
 		}
-		return table(s.printer, questions, []string{"KEY", "CONTRACT", "STATUS", "AWARD", "PAID", "ASKED", "ID"}, func(q client.Question) []any {
-			return []any{q.Key, q.Contract, q.Status, q.Award, q.Paid, q.AskedAt, q.ID}
+		return table(s.printer, questions, []string{"KEY", "CONTRACT", "STATUS", "OUTCOME", "AWARD", "PAID", "ASKED", "ID"}, func(q client.Question) []any {
+			return []any{q.Key, q.Contract, q.Status, cmp.Or(q.Outcome, "-"), q.Award, q.Paid, q.AskedAt, q.ID}
 		})
 	})
 	filterFlags(cmd, &filter)
@@ -64,7 +65,7 @@ func filterFlags(cmd *cobra.Command, filter *client.Filter) {
 	f.StringVar(&filter.App, "asker", "", "only those that this application asked")
 	f.StringVar(&filter.Key, "key", "", "only those asked under this key, by anyone")
 	f.StringVar((*string)(&filter.Status), "status", "", "pending, accepted, final, undetermined, open or ended")
-	f.StringVar((*string)(&filter.Outcome), "outcome", "", "awarded, denied or inconclusive")
+	f.StringVar((*string)(&filter.Outcome), "outcome", "", "awarded, denied or unresolved; or inconclusive, for those that were too early or whose sources conflict")
 	f.BoolVar(&filter.Named, "named", false, "also those on any contract that names you, which anyone can make")
 	f.BoolVar(&filter.Disputed, "disputed", false, "only those under appeal")
 	f.BoolVar(&filter.Parked, "parked", false, "only those that wait for pages, models or votes")

@@ -43,7 +43,8 @@ func contractTryCommand() *cobra.Command {
 		Short: "Try a template on a panel of models and saved pages, with no network",
 		Long: `Try puts each of a template's cases to a panel of models. Every member reads the
 pages and answers as a validator would. It shows how often they
-would agree, and which field splits them.
+would agree, and which field splits them. It gives the outcome (awarded, denied or
+unresolved) and the ruling's note. A case may give a period of cover.
 
 It then predicts what a question, and a month of watching, would cost on a network.
 Give your prices for a million tokens to see that in money.

@@ -36,6 +36,7 @@ func withoutRulings(file []byte, rules int) ([]byte, error) {
 	if err := strictjson.UnmarshalPlain(file, &d); err != nil || d.Record == nil {
 		return file, err
 	}
+	d.Result.Outcome = "" // Exports before rules 5 have none. One that is there has been checked against the proof.
 	for i := range d.Record.Rounds {
 		dropRulings(&d.Record.Rounds[i], rules)
 	}

@@ -35,6 +35,7 @@ func TestOneTrueSentenceSaysWhy(t *testing.T) {
 		{answer: closed + `48.25}`, ranges: `{"hours":{"min":48,"max":49}}`, paid: 1000, want: "Paid 1,000: two sites report what the validators read as 48 to 49 hours, and this policy pays over 48."},
 		{answer: `{"closed":true,"began":"2026-01-15T00:00:00Z","hours":53}`, want: "Not paid: two sites report 53 hours, and the terms in force at the time pay over 60."},
 		{answer: closed + `53}`, paid: 400, want: "Paid 400: two sites report 53 hours, which is worth 1,000 before this policy’s limits."},
+		{answer: closed + `{"over":24}}`, want: "Unresolved: two sites report “closed: yes” and over 24 hours, which is too vague to show that this policy pays."},
 		{answer: closed + `53}`, note: "already_paid", want: "Not paid: two sites report 53 hours, but this policy has settled that incident already."},
 		{answer: `{"closed":true,"began":"2024-03-01T00:00:00Z","hours":53}`, want: "Not paid: two sites report “closed: yes” and 53 hours, but the incident falls outside this policy’s period of cover. It began on 1 March 2024, 00:00 UTC, and cover runs from 1 January 2026, 00:00 UTC."},
 		{answer: `{"closed":false,"hours":0}`, want: "Not paid: two sites report “closed: no” and 0 hours, which this policy does not pay for."},

@@ -49,6 +49,9 @@ func Status(q *client.Question) string {
 	if q.Note != "" {
 		add("%s", words(q.Note))
 	}
+	if q.Outcome != "" {
+		add("outcome %s", q.Outcome)
+	}
 	if q.Disputed {
 		add("disputed")
 	}

@@ -2,6 +2,7 @@ package trial
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/contract"
 )
 
@@ -20,19 +22,26 @@ type Case struct {
 	Name         string
 	Params, Args json.RawMessage
 	Asked        time.Time // zero for now
-	Expect       string    // an award, an inconclusive answer or [Split]; "" for any agreement
+	Cover        Cover
+	Expect       string // an award, a [client.Outcome], an inconclusive answer or [Split]; "" for any agreement
 }
+
+// A Cover is a policy's period of cover. Until is not included, and an end that is zero is open.
+type Cover struct{ From, Until time.Time }
 
 // Split is the outcome of a case on which the panel does not agree.
 const Split = "split"
 
-// ParseCases reads a file of cases. Each has the file's params, but for those that it gives itself.
+// ParseCases reads a file of cases. Each has the file's params and cover, but for those that it gives itself.
 func ParseCases(source []byte) ([]Case, error) {
+	type period struct{ From, Until moment }
 	var file struct {
 		Params fields
+		Cover  period
 		Cases  []struct {
 			Name, Expect string
 			Asked        moment
+			Cover        *period
 			Params, Args fields
 		}
 	}
@@ -42,7 +51,10 @@ func ParseCases(source []byte) ([]Case, error) {
 	if len(file.Cases) == 0 {
 		return nil, errors.New("it lists no cases")
 	}
-	named := []string{"", Split, contract.TooEarly.Inconclusive(), contract.SourcesConflict.Inconclusive()}
+	named := []string{
+		"", string(client.OutcomeAwarded), string(client.OutcomeDenied), string(client.OutcomeUnresolved),
+		Split, contract.TooEarly.Inconclusive(), contract.SourcesConflict.Inconclusive(),
+	}
 	var cases []Case
 	for i, c := range file.Cases {
 		if c.Name == "" {
@@ -51,14 +63,19 @@ func ParseCases(source []byte) ([]Case, error) {
 		if award, err := strconv.ParseInt(c.Expect, 0, 64); err == nil {
 			c.Expect = strconv.FormatInt(award, 10)
 		} else if !slices.Contains(named, c.Expect) {
-			return nil, fmt.Errorf("%s: expect must be an award, too_early, sources_conflict or split", c.Name)
+			return nil, fmt.Errorf("%s: expect must be an award, awarded, denied, unresolved, too_early, sources_conflict or split", c.Name)
 		}
 		params, badParams := merge(file.Params, c.Params)
 		args, badArgs := merge(c.Args)
 		if err := errors.Join(badParams, badArgs); err != nil {
 			return nil, fmt.Errorf("%s: %w", c.Name, err)
 		}
-		cases = append(cases, Case{c.Name, params, args, time.Time(c.Asked), c.Expect})
+		given := cmp.Or(c.Cover, &file.Cover)
+		cover := Cover{time.Time(given.From), time.Time(given.Until)}
+		if !cover.Until.IsZero() && !cover.Until.After(cover.From) {
+			return nil, fmt.Errorf("%s: its cover must end after it begins", c.Name)
+		}
+		cases = append(cases, Case{Name: c.Name, Params: params, Args: args, Asked: time.Time(c.Asked), Cover: cover, Expect: c.Expect})
 	}
 	return cases, nil
 }
@@ -69,7 +86,7 @@ type moment time.Time
 func (m *moment) UnmarshalYAML(n *yaml.Node) error {
 	n.Tag, n.Style = "!!timestamp", 0
 	if n.Kind != yaml.ScalarNode || n.Decode((*time.Time)(m)) != nil {
-		return fmt.Errorf("line %d: asked must be a day or a time, such as 2027-01-31 or 2027-01-31T18:00:00Z", n.Line)
+		return fmt.Errorf("line %d: asked must be a day or a time, such as 2027-01-31 or 2027-01-31T18:00:00Z, and so must the ends of a cover", n.Line)
 	}
 	return nil
 }
@@ -115,6 +132,6 @@ func (c Case) ask(t *contract.Template) (*contract.Case, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	asked, err := contract.Cover{{Terms: terms}}.Ask(c.Args, c.Asked)
+	asked, err := contract.Cover{{From: c.Cover.From, Until: c.Cover.Until, Terms: terms}}.Ask(c.Args, c.Asked)
 	return asked, state, err
 }

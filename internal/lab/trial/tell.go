@@ -22,9 +22,9 @@ func (r *Result) Tell(w io.Writer, inFull bool) {
 	case r.Error != "":
 		explain.Printf(w, "%s  %s: %s", mark, r.Case, r.Error)
 	case r.Passed || r.Expect == "":
-		explain.Printf(w, "%s  %s: %s, %s", mark, r.Case, inWords(r.Outcome), agreement(r.Agreed, r.Votes, r.Dissents))
+		explain.Printf(w, "%s  %s: %s, %s", mark, r.Case, r.endingInWords(), agreement(r.Agreed, r.Votes, r.Dissents))
 	default:
-		explain.Printf(w, "%s  %s: expected %s, got %s, %s", mark, r.Case, inWords(r.Expect), inWords(r.Outcome), agreement(r.Agreed, r.Votes, r.Dissents))
+		explain.Printf(w, "%s  %s: expected %s, got %s, %s", mark, r.Case, inWords(r.Expect), r.endingInWords(), agreement(r.Agreed, r.Votes, r.Dissents))
 	}
 	r.tellGaps(w)
 	r.tellEach(w, r.opinionInWords)
@@ -149,6 +149,19 @@ func agreement(agreed, votes int, dissents map[string]int) string {
 		}
 	}
 	return text
+}
+
+// endingInWords gives, for example, "award 0 (unresolved: across_threshold)".
+func (r *Result) endingInWords() string {
+	e := r.Result
+	text := fmt.Sprintf("%s (%s", inWords(r.Outcome), e.Outcome)
+	if e.Paid != e.Award {
+		text += fmt.Sprint(", pays ", e.Paid)
+	}
+	if e.Note != "" {
+		text += ": " + e.Note
+	}
+	return text + ")"
 }
 
 func inWords(outcome string) string {

@@ -31,10 +31,11 @@ type Trial struct {
 // A Result is what the panel made of one case.
 type Result struct {
 	Case    string `json:"case"`
-	Outcome string `json:"outcome"` // in the terms of [Case.Expect]
+	Outcome string `json:"outcome"` // the award, an inconclusive answer or [Split]
 	Expect  string `json:"expect,omitempty"`
 	Passed  bool   `json:"passed"`
 	Error   string `json:"error,omitempty"` // why there is no outcome
+	Result  Ending `json:"result,omitzero"`
 
 	Votes    int            `json:"votes"`
 	Agreed   int            `json:"agreed"`
@@ -47,6 +48,14 @@ type Result struct {
 	Forecast *Forecast `json:"forecast,omitempty"`
 }
 
+// An Ending is what a network's result would say, on a new policy.
+type Ending struct {
+	Outcome client.Outcome `json:"outcome,omitempty"`
+	Award   int64          `json:"award"`
+	Paid    int64          `json:"paid"`
+	Note    string         `json:"note,omitempty"`
+}
+
 // A Source is a page as the models saw it.
 type Source struct {
 	URL   string `json:"url"`
@@ -56,14 +65,13 @@ type Source struct {
 
 // An Opinion is what one member would answer.
 type Opinion struct {
-	Member   string          `json:"member"`
-	Answer   json.RawMessage `json:"answer,omitempty"`
-	Award    int64           `json:"award"`
-	Paid     int64           `json:"paid"`    // as the first outcome on a new policy
-	Support  int             `json:"support"` // the other members who would agree
-	Error    string          `json:"error,omitempty"`
-	Gaps     []client.Gap    `json:"gaps,omitempty"`
-	Readings []Reading       `json:"readings"`
+	Member string          `json:"member"`
+	Answer json.RawMessage `json:"answer,omitempty"`
+	Ending
+	Support  int          `json:"support"` // the other members who would agree
+	Error    string       `json:"error,omitempty"`
+	Gaps     []client.Gap `json:"gaps,omitempty"`
+	Readings []Reading    `json:"readings"`
 
 	outcome string
 }
@@ -85,7 +93,7 @@ func (t Trial) Run(ctx context.Context, c Case) Result {
 		r.Error = err.Error()
 		return r
 	}
-	r.Passed = r.Outcome == c.Expect || c.Expect == "" && r.Outcome != Split
+	r.Passed = r.Outcome == c.Expect || string(r.Result.Outcome) == c.Expect || c.Expect == "" && r.Outcome != Split
 	return r
 }
 
@@ -175,15 +183,18 @@ func together(seats []*seat, do func(int, *seat)) {
 func (s *seat) settle(state []byte) (err error) {
 	o := &s.opinion
 	o.Member, o.Answer, o.outcome = s.Name, s.own.JSON(), s.own.Inconclusive()
-	if s.own.IsZero() || o.outcome != "" {
+	if s.own.IsZero() {
 		return nil
 	}
-	if s.fault != nil {
-		return s.fault
+	if o.outcome == "" {
+		if s.fault != nil {
+			return s.fault
+		}
+		o.Award, o.Note = s.ruled.Ruling.Award, s.ruled.Ruling.Note
+		o.outcome = strconv.FormatInt(o.Award, 10)
+		_, o.Paid, err = s.asked.Settle(state, s.own, o.Award)
 	}
-	o.Award = s.ruled.Ruling.Award
-	o.outcome = strconv.FormatInt(o.Award, 10)
-	_, o.Paid, err = s.asked.Settle(state, s.own, o.Award)
+	o.Outcome = client.OutcomeOf(o.Answer, o.Award, o.Paid, o.Note)
 	return err
 }
 
@@ -201,9 +212,10 @@ func (r *Result) decide(least float64) error {
 	case r.Dissents[noAnswer] == r.Votes:
 		return errors.New("too few members came to an answer")
 	case r.Agreement() < least:
-		r.Outcome = Split
+		r.Outcome, r.Result.Outcome = Split, client.OutcomeUnresolved
 	default:
-		r.Outcome = r.favourite().outcome
+		best := r.favourite()
+		r.Outcome, r.Result = best.outcome, best.Ending
 	}
 	return nil
 }

@@ -46,6 +46,35 @@ func TestEveryExampleEndsAsItsCasesExpect(t *testing.T) {
 	}
 }
 
+// A trial must tell "nothing is owed" from "it cannot be told", though both are awarded 0.
+func TestATrialGivesTheOutcomeAndTheNote(t *testing.T) {
+	const quote = "The port of Tarn was closed from 2025-03-04T06:00:00Z for more than 24 hours, and in the end for 53 hours."
+	for _, c := range []struct{ hours, more, want string }{
+		{`53`, ``, "award 1000 (awarded)"},
+		{`53`, `params: {cover: 600}`, "award 1000 (awarded, pays 600)"},
+		{`53`, `params: {threshold_hours: 72}, expect: denied`, "award 0 (denied)"},
+		{`{"over": 24}`, `expect: unresolved`, "award 0 (unresolved: across_threshold)"},
+		{`53`, `cover: {from: 2025-01-01, until: 2026-01-01}, expect: awarded`, "award 1000 (awarded)"},
+		{`53`, `cover: {from: 2025-04-01}`, "award 0 (denied: outside_cover)"},
+		{`53`, `cover: {until: 2025-03-01}`, "award 0 (denied: outside_cover)"},
+	} {
+		trial, _ := example("port_closure")
+		page := &fstest.MapFile{Data: []byte(quote)}
+		trial.Web = saved.Pages{fstest.MapFS{"a.example/port/tarn/gale.txt": page, "b.example/port/tarn/gale.txt": page}}
+		reply := says(`{"quote": "` + quote + `", "answer": {"closed": true, "began": "2025-03-04T06:00:00Z", "hours": ` + c.hours + `}}`)
+		trial.Panel = []Member{{Model: reply}, {Model: reply}}
+		cases := must(ParseCases([]byte(`
+params: {sites: [http://a.example, http://b.example], place: tarn, threshold_hours: 48, payout: 1000, cover: 5000}
+cases: [{args: {incident: gale}, asked: 2025-06-01, ` + c.more + `}]`)))
+		if r := trial.Run(t.Context(), cases[0]); !r.Passed || !strings.Contains(told(r), c.want) {
+			t.Errorf("%s hours, %s: want %q in:\n%s", c.hours, c.more, c.want, told(r))
+		}
+	}
+	if _, err := ParseCases([]byte("cases: [{cover: {from: 2026-01-01, until: 2025-01-01}}]")); err == nil {
+		t.Error("a cover may end before it begins")
+	}
+}
+
 // Two of the seven stubs round 69.6 up to the pass mark.
 func TestASplitIsBlamedOnItsField(t *testing.T) {
 	trial, cases := example("inspection_score")

@@ -78,6 +78,17 @@ def test_results(v: Any) -> None:
         assert got == (datetime.fromisoformat(want) if isinstance(got, datetime) else want), name
 
 
+@pytest.mark.parametrize("v", VECTORS["outcomes"], ids=lambda v: v["key"])
+def test_an_outcome_follows_from_the_proof_whatever_a_node_says(v: Any) -> None:
+    lie = v | {"outcome": "awarded" if v["outcome"] == "denied" else "denied"}
+    assert vars(verifier().question(lie))["outcome"] == v["outcome"]
+
+
+def test_an_open_question_has_no_outcome() -> None:
+    with pytest.raises(BadProofError):
+        verifier().question(VECTORS["open"][1] | {"outcome": "denied"})
+
+
 @pytest.mark.parametrize("v", VECTORS["false_proofs"], ids=lambda v: v["why"])
 def test_false_proofs(v: Any) -> None:
     with pytest.raises(BadProofError):

@@ -1553,6 +1553,11 @@ export interface components {
             /** @description While it is open, in the reply to a read that has a challenge. It covers all but rounds, tokens, parked and waits_behind. */
             open_proof?: components["schemas"]["OpenProof"];
             /**
+             * @description Once it has ended. It is denied only if the evidence settles that nothing is owed. It is unresolved if the question is undetermined, or the evidence does not settle the sum, even where a part was paid. It follows from what the proof covers.
+             * @enum {string}
+             */
+            outcome?: "awarded" | "denied" | "unresolved";
+            /**
              * Format: int64
              * @description Accepted answers that have since been replaced. Once the question has ended, see its record.
              */
@@ -2043,6 +2048,11 @@ export interface components {
             note?: string;
             /** @description While it is open, in the reply to a read that has a challenge. It covers all but rounds, tokens, parked and waits_behind. */
             open_proof?: components["schemas"]["OpenProof"];
+            /**
+             * @description Once it has ended. It is denied only if the evidence settles that nothing is owed. It is unresolved if the question is undetermined, or the evidence does not settle the sum, even where a part was paid. It follows from what the proof covers.
+             * @enum {string}
+             */
+            outcome?: "awarded" | "denied" | "unresolved";
             /**
              * Format: int64
              * @description Accepted answers that have since been replaced. Once the question has ended, see its record.
@@ -3389,8 +3399,8 @@ export interface operations {
                 key?: string;
                 /** @description open is pending or accepted; ended is final or undetermined. */
                 status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
-                /** @description Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict. */
-                outcome?: "awarded" | "denied" | "inconclusive";
+                /** @description Only those with this outcome. An accepted question counts by its answer so far. inconclusive picks the unresolved ones that were too early, or whose sources conflict. */
+                outcome?: "awarded" | "denied" | "unresolved" | "inconclusive";
                 /** @description None on these applications' contracts. Part the names with commas. */
                 except_owners?: string;
                 /** @description None that this application or holder asked. */
@@ -4014,8 +4024,8 @@ export interface operations {
                 key?: string;
                 /** @description open is pending or accepted; ended is final or undetermined. */
                 status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
-                /** @description Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict. */
-                outcome?: "awarded" | "denied" | "inconclusive";
+                /** @description Only those with this outcome. An accepted question counts by its answer so far. inconclusive picks the unresolved ones that were too early, or whose sources conflict. */
+                outcome?: "awarded" | "denied" | "unresolved" | "inconclusive";
                 /** @description None on these applications' contracts. Part the names with commas. */
                 except_owners?: string;
                 /** @description None that this application or holder asked. */
@@ -4118,8 +4128,8 @@ export interface operations {
                 key?: string;
                 /** @description open is pending or accepted; ended is final or undetermined. */
                 status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
-                /** @description Only those whose answer is worth something; is worth nothing; or says that it is too early, or that the sources conflict. */
-                outcome?: "awarded" | "denied" | "inconclusive";
+                /** @description Only those with this outcome. An accepted question counts by its answer so far. inconclusive picks the unresolved ones that were too early, or whose sources conflict. */
+                outcome?: "awarded" | "denied" | "unresolved" | "inconclusive";
                 /** @description None on these applications' contracts. Part the names with commas. */
                 except_owners?: string;
                 /** @description None that this application or holder asked. */

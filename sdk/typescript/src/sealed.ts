@@ -1,7 +1,7 @@
 // What sealed statements hold, and how an open question follows from them.
 import { hex } from "@scure/base";
 import { parseSealed } from "./numbers.js";
-import type { Reported, Undetermined } from "./types.js";
+import type { Outcome, Reported, Undetermined } from "./types.js";
 
 export type Binding = [template: string, terms: Uint8Array, version: number, madeAt: number, coverFrom: number];
 export type Bytes = Uint8Array | null;
@@ -28,6 +28,25 @@ export type SealedResult = [
   cause: Undetermined["cause"],
   tokens: [input: number, output: number],
 ];
+
+/** The notes which say that more may be owed than was awarded. */
+const unsettling = [
+  "across_threshold",
+  "at_least",
+  "began_after_asked",
+  "beginning_in_doubt",
+  "incident_undated",
+  "not_worked_out",
+  "too_early",
+];
+
+/** Returns the outcome of a final answer, from what was sealed. */
+export function outcomeOf(answer: unknown, award: number | bigint, paid: number | bigint, note = ""): Outcome {
+  const notes = note.split(",");
+  if (!answer || Object.hasOwn(answer, "inconclusive") || notes.some((n) => unsettling.includes(n)))
+    return "unresolved";
+  return paid > 0 || (award > 0 && !notes.includes("outside_cover")) ? "awarded" : "denied";
+}
 
 type Opening = [height: number, ends: number, left: number];
 export type Entry = [state: SealedResult, disputed: boolean, heard: number, overturns: number, [Opening, Opening]];

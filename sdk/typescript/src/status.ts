@@ -54,7 +54,8 @@ export async function witnessedPage(
   options?: CallOptions,
 ): Promise<Page> {
   const [listed, borneOut] = [new Witnesses(session.nodes.urls.length), new Set<string>()];
-  const word = (q: Reported) => inFull([q.id, q.contract, q.owner, q.app, q.key, q.status, q.record_digest, q.paid]);
+  const word = (q: Reported) =>
+    inFull([q.id, q.contract, q.owner, q.app, q.key, q.status, q.record_digest, q.outcome, q.paid]);
   let first: Page | undefined;
   const believe = (page: Page, node: string) => {
     const questions = page.questions ?? [];

@@ -54,7 +54,9 @@ export type ClaimFilter = Query<"list-claims">;
 export type ContractFilter = Query<"list-contracts">;
 
 /** A question that has not ended. It is one node's word. */
-export type Open = Omit<Reported, "status" | "paid" | "proof" | "receipt"> & { status: "pending" | "accepted" };
+export type Open = Omit<Reported, "status" | "outcome" | "paid" | "proof" | "receipt"> & {
+  status: "pending" | "accepted";
+};
 
 type Asked =
   | "id"
@@ -89,9 +91,16 @@ interface Sealed extends Pick<Reported, Asked | "rounds" | "tokens"> {
   proof: Proof;
 }
 
+/**
+ * It is "denied" only if the evidence settles that nothing is owed. It is "unresolved"
+ * if the evidence does not settle the sum, even where a part was paid.
+ */
+export type Outcome = NonNullable<Reported["outcome"]>;
+
 /** A proved answer. Amounts have 64 bits, which a number cannot hold. */
 export interface Final extends Sealed {
   status: "final";
+  outcome: Outcome;
   answer: unknown;
   ranges: Record<string, { min: number; max: number }>;
   /** Codes for why less is due than the answer alone suggests, joined by commas. */
@@ -105,6 +114,7 @@ export interface Final extends Sealed {
 /** It has no `paid`, so code that forgets to look at `status` does not compile. */
 export interface Undetermined extends Sealed {
   status: "undetermined";
+  outcome: "unresolved";
   cause: NonNullable<Reported["cause"]>;
   reason: string;
 }

@@ -66,6 +66,15 @@ test("results", () => {
   }
 });
 
+test("outcomes follow from the proof, whatever a node says", () => {
+  assert.ok(vectors.outcomes.length > 0);
+  for (const q of vectors.outcomes) {
+    const lie = { ...q, outcome: q.outcome === "denied" ? "awarded" : "denied" };
+    assert.equal(Reflect.get(verifier().question(lie), "outcome"), q.outcome, q.key);
+  }
+  assert.ok(!("outcome" in verifier().question({ ...vectors.open[1], outcome: "denied" })));
+});
+
 test("false proofs", () => {
   for (const { why, proof } of vectors.false_proofs) assert.throws(() => verifier().result(proof), BadProofError, why);
   for (const key of vectors.false_public_keys) assert.throws(() => new Verifier(vectors.network, key));

@@ -9,7 +9,7 @@ const mostCalls = 5; // for one page or one sum, each of which a node may cut sh
 
 const views = new Map([
   ["", ["All", {}]], ["open", ["Open", { status: "open" }]], ["paid", ["Paid", { paid: true }]],
-  ["denied", ["Denied", { outcome: "denied" }]], ["early", ["Too early or unclear", { outcome: "inconclusive" }]],
+  ["denied", ["Denied", { outcome: "denied" }]], ["unresolved", ["Unresolved", { outcome: "unresolved" }]],
   ["disputed", ["Under appeal", { disputed: true }]], ["parked", ["Parked", { parked: true }]], ["undetermined", ["No answer", { status: "undetermined" }]],
 ]);
 export const viewTabs = (route, query) => tabs(route, query, Object.fromEntries([...views].map(([show, [label]]) => [show, label])));

@@ -10,16 +10,17 @@ export function standing(q) {
   if (q.disputed) return is("Under appeal", "warn");
   if (q.status === "pending") return is("Being judged", "plain");
   if (unsettled && !(q.paid > 0)) return is(unsettled === "sources_conflict" ? "Sources conflict" : "Too early", "later");
-  if (q.status === "accepted") return is(q.award > 0 ? "Awarded, not final" : "Denied, not final", "calm");
-  return q.paid > 0 ? is("Paid", "good") : q.award > 0 ? is("Nothing due", "plain") : is("Denied", "bad");
+  if (q.status === "accepted") return is(q.award > 0 ? "Awarded, not final" : "No award, not final", "calm");
+  if (q.outcome === "unresolved") return is(q.paid > 0 ? "Partly paid, unresolved" : "Unresolved", "later");
+  return q.outcome === "denied" ? is("Denied", "bad") : q.paid > 0 ? is("Paid", "good") : is("Nothing due", "plain");
 }
 
 export const sideOf = q => q.owner === session.app ? "payer" : "claimant";
 
 export const standingBadge = q => badge(standing(q).label, standing(q).tone);
 
-// amount is what was paid, or faintly what has been awarded so far. Too early has none, not even 0.
-export const amount = q => q.paid > 0 ? el("b", number(q.paid)) : !q.answer || q.answer.inconclusive ? "" : faint(number(q.status === "final" ? 0 : q.award));
+// amount is what was paid, or faintly what has been awarded so far. An unresolved claim has none, not even 0.
+export const amount = q => q.paid > 0 ? el("b", number(q.paid)) : !q.answer || q.answer.inconclusive || q.outcome === "unresolved" ? "" : faint(number(q.status === "final" ? 0 : q.award));
 
 export function finding(q) {
   const trouble = q.reason ?? q.parked?.detail;

@@ -11,6 +11,12 @@ from typing import Any, Literal, TypedDict
 
 from . import openapi as api
 
+Outcome = Literal["awarded", "denied", "unresolved"]
+"""It is `denied` only if the evidence settles that nothing is owed.
+
+It is `unresolved` if the evidence does not settle the sum, even where a part was paid.
+"""
+
 
 @dataclass(frozen=True)
 class Row:
@@ -82,6 +88,7 @@ class Final(Sealed):
     """A proved answer. Pay `paid`."""
 
     status: Literal["final"] = "final"
+    outcome: Outcome
     answer: dict[str, Any]
     ranges: dict[str, dict[str, float]]
     note: str
@@ -97,6 +104,7 @@ class Undetermined(Sealed):
     """It has no `paid`, so code that forgets to look at `status` fails its type check."""
 
     status: Literal["undetermined"] = "undetermined"
+    outcome: Literal["unresolved"] = "unresolved"
     cause: str
     reason: str
 
@@ -149,7 +157,7 @@ class Filter(TypedDict, total=False):
     app: str
     key: str
     status: Literal["pending", "accepted", "final", "undetermined", "open", "ended"]
-    outcome: Literal["awarded", "denied", "inconclusive"]
+    outcome: Literal["awarded", "denied", "unresolved", "inconclusive"]
     named: bool
     disputed: bool
     parked: bool

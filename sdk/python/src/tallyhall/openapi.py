@@ -687,6 +687,7 @@ class Question(TypedDict):
     metadata: NotRequired[Any]
     note: NotRequired[str]
     open_proof: NotRequired[OpenProof]
+    outcome: NotRequired[Literal["awarded", "denied", "unresolved"]]
     overturns: NotRequired[int]
     owner: str
     paid: int
@@ -868,6 +869,7 @@ class Glance(TypedDict):
     metadata: NotRequired[Any]
     note: NotRequired[str]
     open_proof: NotRequired[OpenProof]
+    outcome: NotRequired[Literal["awarded", "denied", "unresolved"]]
     overturns: NotRequired[int]
     owner: str
     paid: int

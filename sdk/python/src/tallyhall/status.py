@@ -19,7 +19,7 @@ from .signing import Request
 
 REREADS = 128  # of a page's questions, at once
 MAX_PAGE = 1000  # questions; no honest node lists more
-WITNESSED = ("id", "contract", "owner", "app", "key", "status", "record_digest", "paid")
+WITNESSED = ("id", "contract", "owner", "app", "key", "status", "record_digest", "outcome", "paid")
 ONLY_IF_ACCEPTED = {"position", "answer", "ranges", "note", "waits_behind"}
 ONLY_IF_ACCEPTED |= {"appealable", "appealable_until", "windows", "appeals_heard", "overturns"}
 

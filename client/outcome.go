@@ -1,0 +1,48 @@
+package client
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+)
+
+// An Outcome says what an ended question means for the claimant. Paid alone cannot
+// say that, since it is 0 both when nothing is owed and when nobody can tell.
+type Outcome string
+
+const (
+	OutcomeAwarded    Outcome = "awarded"    // the evidence settles that the loss is worth Award, of which Paid is paid now
+	OutcomeDenied     Outcome = "denied"     // the evidence settles that nothing is owed
+	OutcomeUnresolved Outcome = "unresolved" // it does not settle the sum, though a part may have been paid
+
+	// OutcomeInconclusive is only for a [Filter]. It picks the unresolved questions that were too early, or whose sources conflict.
+	OutcomeInconclusive Outcome = "inconclusive"
+)
+
+// unsettling are the notes which say that more may be owed than was awarded.
+var unsettling = []string{
+	"across_threshold", "at_least", "began_after_asked", "beginning_in_doubt", "incident_undated", "not_worked_out", "too_early",
+}
+
+// OutcomeOf returns that of a final answer. Everything that it reads is sealed, so
+// each SDK works it out from a result's proof, and results of earlier releases have one too.
+func OutcomeOf(answer []byte, award, paid int64, note string) Outcome {
+	notes := strings.Split(note, ",")
+	switch {
+	case len(answer) == 0, isInconclusive(answer), slices.ContainsFunc(notes, func(n string) bool { return slices.Contains(unsettling, n) }):
+		return OutcomeUnresolved
+	case paid > 0, award > 0 && !slices.Contains(notes, "outside_cover"):
+		return OutcomeAwarded
+	}
+	return OutcomeDenied
+}
+
+func isInconclusive(answer []byte) bool { return bytes.HasPrefix(answer, []byte(`{"inconclusive"`)) }
+
+// Picks reports whether a [Filter] for this outcome picks a question. An accepted question counts by its answer so far.
+func (o Outcome) Picks(q *Question) bool {
+	if o == OutcomeInconclusive {
+		return isInconclusive(q.Answer)
+	}
+	return q.Status != Pending && o == OutcomeOf(q.Answer, q.Award, q.Paid, q.Note)
+}
