@@ -35,18 +35,10 @@ equivalence:
 award: >-
   answer.score >= params.pass_mark ? params.bonus : 0
 
-# An inspection is known by its date, and not by what a claim calls it. A list of names
-# in the state would not do: a name has many spellings, and a renewal empties the state.
+# An inspection is known by its date, and not by what a claim calls it, since a name has many spellings.
 # It is judged by the terms in force when that day began, in the premises' zone.
 incident: {began: held, zone: zone, within: 7d}
 
-# Each period of the agreement is for twelve bonuses.
-state:
-  rewarded: {type: list, of: slug, max: 12, initial: "[]"}
-
-settle:
-  pay: >-
-    size(state.rewarded) >= 12 ? 0 : award
-  state:
-    rewarded: >-
-      paid > 0 ? state.rewarded + [args.inspection] : state.rewarded
+# Each period of the agreement is for twelve bonuses, and a renewal starts the count again.
+# Write such a cap as a limit. A count in the state would depend on the order of the claims.
+limit: 12 * params.bonus

@@ -288,7 +288,7 @@ func TestAttackSettlingUnderManyLimitsForThePriceOfOne(t *testing.T) {
 	for _, steps := range []string{"amend use renew ask", "amend ask use", "ask amend use"} {
 		t.Run(steps, func(t *testing.T) {
 			s, _ := trusting(t)
-			s.want(taken, s.request("insurer", record.Publish, "", slow))
+			s.carryTemplate(slow)
 			s.want(taken, s.request("insurer", record.Create, "slow", `[{"id":"p","params":{"place":"kessa"},"cover":{"until":`+in(1000*day)+`}}]`))
 			var asks []*accounts.Ask
 			var charged, work time.Duration

@@ -11,7 +11,7 @@ import (
 
 // An answer within the tolerance of the finding is noise, or a small correction. It is heard surely once nearStreak
 // checks running have given it, or farStreak more have differed from the finding than have given it. Each such hearing
-// that finds something else doubles both, or noise would have a close call heard all the time.
+// that finds something else doubles both, or noise would have a close call heard all the time. A [drift] is heard whatever those have come to.
 const nearStreak, farStreak = 3, 30
 
 // A finding is what a sure count last settled about a subject.
@@ -59,11 +59,12 @@ func (b *Books) weigh(u *subject, asCase *contract.Case, found Finding) {
 	far := err != nil || lapsed != u.Finding.Lapsed || !asCase.Alike(settled, answer)
 	differs := far || !bytes.Equal(packed, slices.Concat(template.Pack(settled), was.gist()))
 	recheck := slices.ContainsFunc(u.Sharers, b.wantsRecheck)
+	hasDrifted := differs && !lapsed && !found.Sure && u.Drift.follow(votes.figures(asCase))
 	switch d := &u.Doubt; {
 	case found.Sure && (far || recheck || d.Confirm != 0):
 		tries := min(d.Tries+1, maxDoublings)
 		if far {
-			tries = 0
+			tries, u.Drift = 0, drift{}
 		} else if recheck || bytes.Equal(packed, d.Answer) {
 			tries = d.Tries
 		}
@@ -79,7 +80,7 @@ func (b *Books) weigh(u *subject, asCase *contract.Case, found Finding) {
 				b.tell(u, &u.Sharers[i], b.Now.Unix)
 			}
 		}
-	case far || recheck || d.persists(packed, differs, is.leaves(was)) || differs && slices.ContainsFunc(u.Sharers, u.owesNews):
+	case far || recheck || d.persists(packed, differs, is.leaves(was)) || hasDrifted || differs && slices.ContainsFunc(u.Sharers, u.owesNews):
 		d.Confirm = b.Now.Unix + 1
 		b.scheduleCheck(u, d.Confirm)
 	}

@@ -136,8 +136,12 @@ func (b *Books) readMove(c *Contract, body []byte) (*moving, *Refusal) {
 		return nil, refusal(Invalid, "earlier", "write offer, keep or replace")
 	case m.Earlier == record.Keep && c.needsMove(m.from) != "":
 		return nil, refusal(Conflict, "earlier", "the policy needs a move, so keep would leave earlier incidents with no terms that can judge them; write offer or replace")
+	case m.Earlier == record.Keep && m.from.parsed.Sole() && m.from.parsed.Dated():
+		return nil, refusal(Conflict, "earlier", "the policy pays once in all, so its one payout cannot be kept for the incidents of one edition; write offer or replace")
 	case m.to == nil:
 		return nil, refusal(NotFound, "template", "none is named %.128q; publish it first", m.Template)
+	case m.to.parsed.PaysByIncident() && m.to.parsed.RationsByState() && !m.from.parsed.RationsByState():
+		return nil, refusal(Conflict, "template", "the settle.pay of %s reads the state, and the policy's does not; move it to a template that can cap its payments with limit", m.to.Name)
 	case m.to != m.from:
 		m.delays = b.settings.waitsLonger(m.to.parsed, m.from.parsed)
 		return m, b.mayAdopt(m.to)
@@ -313,6 +317,30 @@ func (m *moving) beginEdition(v *visit, c *Contract, changed contract.Members, n
 	c.Template, c.Outdated, c.Moves = m.to.Name, false, append(slices.Clip(c.Moves), ended)
 	if err := cmp.Or(c.setLimits(m.to.parsed), c.checkPeriods(m.to.parsed), c.checkFixed(m.to.parsed)); err != nil {
 		return refusal(Invalid, "template", "the policy's history would not fit %s: %v", m.to.Name, err)
+	}
+	return m.keepsThePast(&before, c, ended.Ends())
+}
+
+// keepsThePast refuses a move that changes the limit of a version, or the aggregate deductible of a period, that begins before the move
+// has taken full effect. All editions share those, and payments that are final rest on them. A policy that needs a move may have no other way out.
+func (m *moving) keepsThePast(before, after *Contract, until int64) *Refusal {
+	if !m.from.parsed.PaysByIncident() || before.needsMove(m.from) != "" {
+		return nil
+	}
+	for i, r := range before.History {
+		if r.Kind == record.Cancel {
+			continue
+		}
+		if r.From <= until && r.Limit != after.History[i].Limit {
+			return refusal(Conflict, "template", "the move would change the limit of version %d, whose cover has begun, and no limit changes backward; "+
+				"make the limit a param, give it its present value in the move, and then amend or renew the policy with the new one", i+1)
+		}
+		was, _ := before.termsOf(m.from.parsed, i).Deductible() // One that fails is none.
+		is, _ := after.termsOf(m.to.parsed, i).Deductible()
+		if before.History[before.periodOf(i)].From <= until && was != is {
+			return refusal(Conflict, "params", "the move would change the aggregate deductible, or its share, in a period of cover that has begun; "+
+				"keep their present values in the move, and then end the period and renew the policy with the new ones")
+		}
 	}
 	return nil
 }

@@ -84,14 +84,6 @@ func TestTheBetterEditionsShareIsPaid(t *testing.T) {
 	}
 }
 
-func TestTheBetterEditionIsPaidPastAnAggregateDeductible(t *testing.T) {
-	for offer, total := range map[step]int64{{Share: 10}: 1300, {Share: 100}: 2600, {Deductible: 200}: 1400, {Deductible: 2400}: 1300} {
-		offer.At, offer.Do, offer.Agreed = 500, "move", true
-		life{Settle: "both", Steps: []step{loss(100, 20), loss(400, 10), offer}}.play(t, diligently).wantPaid(total)
-		life{Settle: "both", Steps: []step{loss(100, 20), loss(400, 10), {At: 401, Do: "all"}, offer}}.play(t, diligently).wantPaid(total)
-	}
-}
-
 func TestSmallLaterPartsUseUpNoEarlierAward(t *testing.T) {
 	life{Settle: "excess", Steps: []step{
 		{At: 10, Do: "amend", From: 100, Payout: 400, Threshold: 1}, loss(100, 12), loss(120, 1), loss(130, 2), loss(140, 3),

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/contract/contracttest"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
 var (
@@ -172,6 +173,14 @@ func (s *stage) want(code accounts.RefusalCode, r record.Request) accounts.Reply
 		s.t.Fatalf("%s %s %.200s: got %v after %v was foretold, want code %d", r.Kind, r.Subject, r.Body, reply.Refusal, foretold, code)
 	}
 	return reply
+}
+
+// carryTemplate stores one of the insurer's as an upgrade would, so it may be of a kind that can no longer be published.
+func (s *stage) carryTemplate(source string) {
+	s.t.Helper()
+	if err := s.books.Load(&stream.Template{Owner: "insurer", Source: []byte(source)}); err != nil {
+		s.t.Fatal(err)
+	}
 }
 
 func codeOf(r *accounts.Refusal) accounts.RefusalCode {

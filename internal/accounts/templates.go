@@ -91,8 +91,10 @@ func (b *Books) considerPublish(v *visit) (Action, *Refusal) {
 		if bad := parsed.Outdated(); bad != nil {
 			return Refuse(Invalid, "source", "%v", bad)
 		}
-		t := newTemplate(v.App, slices.Clone(v.Body), parsed)
+		t, unpayable := newTemplate(v.App, slices.Clone(v.Body), parsed), parsed.CheckPayable()
 		switch versions := versionsOf(parsed.Name, published); {
+		case unpayable != nil && !slices.ContainsFunc(versions, func(earlier *Template) bool { return parsed.MayFollow(earlier.parsed) }):
+			return Refuse(Invalid, "source", "%v", unpayable)
 		case len(versions) > 0 && versions[0].Owner != v.App:
 			return Refuse(Conflict, "name", "%q belongs to %s; publish this template under a new name", parsed.Name, versions[0].Owner)
 		case slices.ContainsFunc(versions, func(other *Template) bool { return other.Name == t.Name }):

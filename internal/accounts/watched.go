@@ -9,9 +9,6 @@ import (
 // A loss from before a move may be reported only by the old sources, and at any time. So the policy stays a member of their watch too,
 // which follows the old edition as it would a cover that has ended, and claims under it.
 
-// mostOlder bounds the earlier editions that a policy is watched under. Those are the latest.
-const mostOlder = 8
-
 // An old edition's finding waits for offered sources that are failing for so many of their turns, or for [longestRest] if that is less.
 // They may never answer, and the old report may roll off meanwhile.
 const turnsForOffer = 4
@@ -79,7 +76,7 @@ func (c watched) template() string {
 
 // watchOlder gives a policy's new schedule those of its earlier editions. The latest need none while they have its own subject. It is costly.
 func (b *Books) watchOlder(v *visit, c *Contract) {
-	for moves := len(c.Moves) - 1; moves >= max(len(c.Moves)-mostOlder, 0); moves-- {
+	for moves := len(c.Moves) - 1; moves >= 0; moves-- {
 		move := &c.Moves[moves]
 		if move.Earlier == record.Replace || move.Ends() <= c.Start() {
 			return

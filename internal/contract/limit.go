@@ -50,26 +50,6 @@ func (t *Template) RationsByState() bool { return t.PayReadsState() && t.deducti
 
 func withoutSpaces(source string) string { return strings.Join(strings.Fields(source), "") }
 
-// flatAward matches an award that is one param or nothing, once its spaces are removed.
-var flatAward = regexp.MustCompile(`^[^?]*\?params\.(\w+):0$`)
-
-// MayCheapen reports whether other terms could award a lesser sum than these, other than nothing.
-func (t *Terms) MayCheapen(next *Terms) bool {
-	template := t.template
-	match := flatAward.FindStringSubmatch(withoutSpaces(template.award.source))
-	if match == nil || strings.Contains(match[0], "//") { // That may begin a comment.
-		return t.firstChanged(next, template.award.uses.params) != ""
-	}
-	field := template.params.index(match[1])
-	sum := func(terms *Terms) types.Int {
-		params := newObject(template.params)
-		terms.params.unpack(params, 1<<field)
-		n, _ := params.get(field).(types.Int)
-		return n
-	}
-	return sum(next) < sum(t)
-}
-
 // payParams returns those that the deductible reads, and those that settle.pay reads, itself or through the state.
 func (t *Template) payParams() fieldSet {
 	read, seen := []*program{t.pay}, make([]bool, len(t.state.fields))

@@ -51,7 +51,7 @@ func Lint(t *Template) []Warning {
 			Fix:     "add incident: {began: FIELD, within: 72h} to pay once an incident, or pays: once; or say pays: every_time",
 		})
 	}
-	for _, bad := range []*Error{t.CheckZone(), t.CheckExact(), t.CheckSelectors()} {
+	for _, bad := range []*Error{t.CheckZone(), t.CheckExact(), t.CheckSelectors(), t.CheckPayable()} {
 		if bad != nil {
 			l.warnings = append(l.warnings, Warning{Line: bad.Line, Field: bad.Field, Problem: bad.Problem, Fix: bad.Fix, Fails: true})
 		}

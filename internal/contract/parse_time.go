@@ -35,6 +35,7 @@ func (p *parser) timing(root node, question vars) {
 	}
 	incident, pays := root.get("incident"), root.get("pays")
 	if incident.present() || pays.present() {
+		p.paysLine = pays.line
 		p.pays = payment(pays.oneOf(string(oncePerIncident), string(onceInAll), string(everyTime)))
 	}
 	if p.pays == oncePerIncident {

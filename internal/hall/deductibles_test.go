@@ -42,7 +42,6 @@ func TestWhatSettlePayDependsOnCannotBeAmended(t *testing.T) {
 		if refusal == nil || !strings.Contains(refusal.Detail, "renew the policy") {
 			t.Errorf("where pay reads it %s, the amendment gets %v", how, refusal)
 		}
-		l.must("payer", record.Amend, "p", `{"params":{"cover":90000}}`)
 		if refusal := l.offer(l.sign("payer", record.Amend, "p", `{"params":{"payout":7}}`)); refusal != nil && !strings.Contains(refusal.Detail, "consent") {
 			t.Errorf("where pay reads it %s, a lower payout gets %v", how, refusal)
 		}
@@ -75,7 +74,12 @@ func TestADeductibleComesToTheSameInAnyOrder(t *testing.T) {
 		l, random := withDeductible(t, []string{ledgerDeductible, counted, costlyAward(ledgerDeductible)}[seed%3]), rand.New(rand.NewPCG(seed, 1))
 		for i := range 2 {
 			l.skipTo(time.Duration(28+30*i) * ledgerDay)
-			l.must("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":%d}}`, 60000+i))
+			raise := fmt.Sprintf(`"params":{"cover":%d}`, 60000+i)
+			if seed%3 == 1 { // That settle.pay is no plain deductible, so any new params need consent.
+				removal{l}.moveByConsent("p", raise)
+			} else {
+				l.must("payer", record.Amend, "p", "{"+raise+"}")
+			}
 		}
 		l.skipTo(90 * ledgerDay)
 		var awards, had [9]int64

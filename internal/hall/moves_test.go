@@ -234,7 +234,7 @@ func TestMovesThatAreRefused(t *testing.T) {
 		{"limit:", "pays: every_time\nlimit:", "pays"},
 		{"claims", "count", "the fields of state"},
 		{"feed", "wire", "wire"},
-		{"limit: params.cover", "limit: params.cover / 2", "changes the limit"},
+		{"limit: params.cover", "limit: params.cover / 2", "no limit changes backward"},
 		{"settle: {", "settle: {pay: 'state.claims > 0 ? 0 : award', ", "reads the state"},
 	} {
 		r.publish(i+2, test[0], test[1])

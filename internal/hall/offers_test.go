@@ -78,7 +78,8 @@ func TestNewAwardsNeedConsentWhereTheStateRationsThem(t *testing.T) {
 	r := newScaled(t, "", "settle: {", "settle: {pay: 'state.claims < 2 ? award : 0', ")
 	r.wantRefused("payer", record.Amend, "p", `{"params":{"payout":1}}`, "consent")
 	r.wantRefused("payer", record.Move, "p", `{"params":{"payout":1}}`, "consent")
-	r.must("payer", record.Amend, "p", `{"params":{"payout":1000,"cover":95000},"ends":"+30d"}`)
+	r.wantRefused("payer", record.Amend, "p", `{"params":{"cover":95000}}`, "consent")
+	r.must("payer", record.Amend, "p", `{"ends":"+30d"}`)
 	for _, app := range []string{"payer", "claimant"} {
 		r.must(app, record.Move, "p", `{"params":{"payout":700},"propose":true}`)
 	}
@@ -86,15 +87,6 @@ func TestNewAwardsNeedConsentWhereTheStateRationsThem(t *testing.T) {
 	r.must("payer", record.Amend, "p", `{"params":{"payout":2},"starts":"+40d"}`)
 	r.skipTo(34 * ledgerDay)
 	r.wantPaid(1, 800, 700)
-}
-
-func TestAFlatAwardNeedsConsentOnlyToBeLowered(t *testing.T) {
-	r := newRemoval(t)
-	r.publishExample("inspection_score")
-	r.create("inspection_score", "mill", `{"sites":`+insuredSites+`,"premises":"mill","zone":"UTC","pass_mark":70,"bonus":400}`)
-	r.skipTo(34 * ledgerDay)
-	r.must("payer", record.Amend, "mill", `{"params":{"pass_mark":10,"bonus":500}}`)
-	r.wantRefused("payer", record.Amend, "mill", `{"params":{"bonus":1}}`, "consent")
 }
 
 func TestALowerLimitNeedsConsentWhereTheStateRationsAwards(t *testing.T) {
@@ -109,7 +101,6 @@ func TestALowerLimitNeedsConsentWhereTheStateRationsAwards(t *testing.T) {
 		r.wantRefused("payer", kind, "booked", `{"params":{"payout":1000000}}`, "consent")
 	}
 	r.must("payer", record.Amend, "booked", `{"ends":"+90d"}`)
-	r.must("payer", record.Amend, "booked", `{"params":{"payout":2000,"cover":3500}}`)
 }
 
 func TestAnOfferedDayVoidsNoLossOnEitherSide(t *testing.T) {

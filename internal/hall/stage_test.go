@@ -238,7 +238,7 @@ func (s *stage) rehearseInVain(block hall.Block) {
 // mustTake applies a block with these requests, and with any that were made before.
 func (s *stage) mustTake(requests ...record.Request) hall.Effects {
 	s.t.Helper()
-	s.say(0, 0, record.Records{Requests: requests})
+	s.say(0, 0, record.Records{Requests: slices.DeleteFunc(slices.Clone(requests), s.carriesInstead)})
 	effects := s.block()
 	for _, reply := range effects.Replies {
 		if reply.Refusal != nil {

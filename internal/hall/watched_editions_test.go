@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
@@ -167,7 +166,7 @@ func TestAnUpgradeWatchesTheEditionsFromBeforeIt(t *testing.T) {
 }
 
 func TestAWatchFollowsAnEditionThatNineMovesHavePassed(t *testing.T) {
-	known.Bug(t, "LEFT9", "it was paid 0")
+	t.Parallel()
 	const quiet = "There is no news."
 	c, long := newCourt(t, 4), closedHours(55)
 	c.alone = false

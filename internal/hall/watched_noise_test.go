@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -61,7 +60,7 @@ func TestModelsThatDifferALittleDelayNoCorrection(t *testing.T) {
 
 // Each model reads its own figure, and another at each check, so sure hearings keep finding something else.
 func TestModelsThatDifferAtEachCheckDelayNoCorrection(t *testing.T) {
-	known.Bug(t, "LEFT7", "opened no claim")
+	t.Parallel()
 	l, random := watchOfHours(t), rand.New(rand.NewPCG(1, 1))
 	read := func(hours float64, checks time.Duration) {
 		l.mind = func(kernel.Duty) conduct { return reads(hours + float64(random.IntN(500))/1000) }

@@ -4,7 +4,7 @@ A developer followed a tester's lead. A watched policy moved to other sites afte
 
 **Cause.** A policy had one schedule and one subject, and a move replaced those.
 
-**Fix.** It has a schedule for each of its last eight editions that can still pay. Each is a member of its own subject's watch, claims under its edition, and slows as if the cover had ended at the move. Settling pays an incident once, whichever claims it.
+**Fix.** It has a schedule for each of its editions that can still pay. Each is a member of its own subject's watch, claims under its edition, and slows as if the cover had ended at the move. Settling pays an incident once, whichever claims it.
 
 **Tests.** `TestAWatchFindsALossThatOnlyAnOlderEditionsSourcesReport`, `TestAWatchFollowsEachEditionThatCanStillPay` and `TestTheWatchOfAnOlderEditionSlows`.
 
@@ -16,4 +16,4 @@ A developer followed a tester's lead. A watched policy moved to other sites afte
 
 **The limit.** Under `pays: once`, an award below the offer's is left to be claimed by hand, since it would use the offer up. In one world the offered sources never report, and the old sum is owed. In the other they report tomorrow, and the greater one is. Nothing tells those apart today: `TestAWatchLeavesOpenAnOfferThatWouldPayMoreForTheSameFinding`.
 
-**Left.** The bound of eight editions is open, as [LEFT9](LEFT9-nine-moves-end-an-old-watch.md).
+At first only the last eight editions were watched: see [LEFT9](LEFT9-nine-moves-end-an-old-watch.md).
