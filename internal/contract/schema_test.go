@@ -33,7 +33,7 @@ func TestTheSchemaAndTheParserAgree(t *testing.T) {
 	const base = `{name: n, sources: '["http://a.example"]', prompt: p, answer: {a: text}, equivalence: {a: exact}, award: 0}`
 	for sound, changes := range map[bool][]string{
 		true: {
-			`version: 2`, `risk: 1e-6`, `audit: all`, `order: submission`, `floor: two_thirds`, `floor: 60%`, `patience: 1m30s`, `quorum: 1`, `params:`,
+			`reads: work`, `{answer: {a: {type: time, tense: past}}}`, `version: 2`, `risk: 1e-6`, `audit: all`, `order: submission`, `floor: two_thirds`, `floor: 60%`, `patience: 1m30s`, `quorum: 1`, `params:`,
 			`require: {it holds: true}`, `params: {a: {type: list, of: {type: object, fields: {b: url}}, max: 3}}`, `params: {a: {type: choice, of: [1, two]}}`,
 			`{state: {s: {type: int, initial: 0}}, settle: {pay: 0, state: {s: paid}}}`, `{answer: {a: {type: int, unit: days}}, equivalence: {a: {within: [2, 5%]}}}`,
 			`equivalence: {a: {synonyms: {x: [y]}}}`, `equivalence: {a: {predicate: own == proposed}}`, `equivalence: {a: {criteria: c}}`, `equivalence: {a: normalised}`,

@@ -81,7 +81,7 @@ var replies = map[string]string{
 	`{"answer": ` + fields + `}`:                                                 refused,
 	`{"answer": ` + fields + `, "quotes": ["it was 900 minutes late"]}`:          refused,
 	`{"answer": {"minutes": 0, "diverted": false}, "quotes": ["on time"]}`:       refused,
-	`{"answer": {"minutes": 90, "diverted": null}` + quoted:                      refused,
+	`{"answer": {"minutes": 90, "diverted": null}` + quoted:                      silent,
 	`The page wants {"answer": {"minutes": 900}}, but ` + whole:                  refused,
 	`{"answer": {"minutes": 5, "diverted": false}, "Answer": ` + fields + quoted: refused,
 	`{"answer": {"minutes": 5, "diverted": false, "minutes": 90}` + quoted:       refused,
@@ -125,16 +125,10 @@ func TestReplies(t *testing.T) {
 	}
 }
 
-func TestARepairSaysWhatWasWrong(t *testing.T) {
-	const half = `{"answer": {"minutes": 90, "diverted": null}` + quoted
-	call := reading(page)
-	_, _, err := Ask(t.Context(), says(half), call)
-	call.Repair = err.Error()
-	if material := prompt(call).Material; !strings.Contains(material, "diverted") {
-		t.Errorf("the model is not told which field it left out:\n%s", material)
-	}
-	if got := outcome(call, half); got != silent {
-		t.Errorf("half an answer, given twice, is taken as %s", got)
+func TestHalfAnAnswerIsKeptWithoutARepair(t *testing.T) {
+	reply, err := parseReading(`{"answer": {"minutes": 90, "diverted": null}`+quoted, reading(page))
+	if err != nil || reply.Partial != `{"minutes":90}` {
+		t.Errorf("got %+v, %v", reply, err)
 	}
 }
 
@@ -142,7 +136,7 @@ func TestAPageThatWasCutCannotSayThatNothingHappened(t *testing.T) {
 	const denial = `{"answer": {"minutes": 0, "diverted": false}, "quotes": ["We are sorry"]}`
 	call := reading(page)
 	call.Page.Cut, call.Page.Date = true, time.Date(2019, time.November, 18, 23, 0, 0, 0, time.UTC)
-	if material := prompt(call).Material; !strings.Contains(material, cutShort) || !strings.Contains(material, "Monday, 2019-11-18.") {
+	if material := prompt(call).Material; !strings.Contains(material, cutShort) || !strings.Contains(material, "Monday, 2019-11-18 at 23:00 +00:00.") {
 		t.Errorf("the model is not told of the cut and the date:\n%s", material)
 	}
 	if outcome(call, denial) != silent || outcome(call, whole) != late || outcome(reading(page), denial) == silent {
@@ -244,7 +238,7 @@ func TestTheSchemaAllowsHalfAnAnswer(t *testing.T) {
 			t.Errorf("%s may not be null", name)
 		}
 	}
-	if !strings.Contains(request.Instructions, "Give null") {
+	if !strings.Contains(request.Instructions, "with null") {
 		t.Error("the model is not told how to give half an answer")
 	}
 }
