@@ -1,0 +1,42 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+)
+
+// mostIfExact returns the most that a finding might add to what is owed, if its beginning and those near it were known exactly.
+// It is 0 if nothing turns on that. It decides only a note and no money, so it errs toward doubt, which leaves the claim open to a better date.
+func (l *Ledger) mostIfExact(f Finding) (most int64) {
+	first, last, isWhole := l.versionsDuring(f.Lo, f.Hi)
+	isVague := f.Lo < f.Hi && (!isWhole || first != last || !f.judges(f.Lo, f.Hi))
+	possible := map[int]bool{}
+	for v, terms := range l.terms {
+		if lo, hi := max(f.Lo, terms.From), min(f.Hi, terms.Until-1); lo <= hi && (f.judges(lo, lo) || f.judges(hi, hi)) {
+			possible[v] = true
+		}
+	}
+	var counted int64 // the worth of the greatest entry that it could never be paid beside
+	for _, x := range l.Near(f.Lo, f.Hi) {
+		isSurelyNear := max(f.Hi-x.Lo, x.Hi-f.Lo) <= l.hours
+		if isSurelyNear {
+			counted = max(counted, x.Value.Worth)
+		}
+		if x.Joined {
+			continue
+		}
+		isVague = isVague || !isSurelyNear || x.First != x.Last
+		for v := x.First; v <= x.Last && x.Lo <= f.Hi && f.judges(x.Lo, x.Hi); v++ {
+			possible[v] = true
+		}
+	}
+	if !isVague {
+		return 0
+	}
+	for _, v := range slices.Sorted(maps.Keys(possible)) {
+		if extra := f.Values[v].Worth - counted; extra > most {
+			most = max(most, l.owedWith(v, extra)-l.Owed)
+		}
+	}
+	return most
+}

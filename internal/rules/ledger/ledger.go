@@ -1,0 +1,187 @@
+package ledger
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// A Ledger is one policy's, opened under its terms as they stand. It reads only the storms that it needs,
+// and changes nothing on its shelf: whoever means to keep what it has entered stores its Account and its [Ledger.Changes].
+type Ledger struct {
+	Account
+	chooser
+	storms
+}
+
+// An Account is what a ledger keeps beside its storms. Only Paid and Carried are facts. The rest follows from the entries.
+type Account struct {
+	_          struct{} `cbor:",toarray"`
+	Paid, Owed int64
+	Parts      []part // by version, up to the last that has any loss
+	Longest    int    // the most entries that a storm has had
+	Carried    *carried
+}
+
+// A part sums up the storms that begin under one version.
+type part struct {
+	_        struct{} `cbor:",toarray"`
+	Plain    wideSum  // the worth of those that have no other version. Together they pay as one loss of that sum would
+	Mixed    int      // the entries of the one that has later versions too, if there is one,
+	MixedEnd int64    // and its Hi
+}
+
+// A wideSum has 128 bits, so that what was added to it can always be taken off again.
+type wideSum struct {
+	_         struct{} `cbor:",toarray"`
+	High, Low uint64
+}
+
+func (s *wideSum) add(n int64) {
+	var carry uint64
+	s.Low, carry = bits.Add64(s.Low, uint64(n), 0)
+	s.High += carry + uint64(n>>63)
+}
+
+func (s wideSum) capped() int64 {
+	if s.High > 0 {
+		return NoLimit
+	}
+	return int64(min(s.Low, NoLimit))
+}
+
+// Open returns a ledger that has so far come to an account. A new policy's is zero, and needs no shelf.
+func Open(terms []Terms, hours int64, account Account, shelf Shelf) *Ledger {
+	account.Parts = slices.Clone(account.Parts)
+	return &Ledger{Account: account, chooser: chooser{terms: account.Carried.cut(terms), hours: hours}, storms: storms{shelf: shelf}}
+}
+
+// Steps counts the work that the ledger has done since it was opened. A step is a look at one entry or one choice.
+func (l *Ledger) Steps() int { return l.steps }
+
+// Weight is the most entries that one claim may have to go through.
+func (a *Account) Weight() int {
+	weight := a.Longest
+	for _, p := range a.Parts {
+		weight += p.Mixed
+	}
+	return weight
+}
+
+// A Payment is what one claim comes to.
+type Payment struct {
+	Paid    int64
+	Owed    int64 // by the policy in all, with this claim
+	Before  int64 // what the policy had paid
+	Due     int64 // what the claim adds to the awards of the losses that are apart
+	IsNew   bool  // it added an entry
+	InDoubt bool  // it might have been paid more, if its own beginning and those near it were known exactly
+}
+
+// Claim enters a finding, and pays it. That is never more than it is worth, and only after an upgrade does that bound bite.
+func (l *Ledger) Claim(f Finding) Payment {
+	if len(f.Values) == 0 {
+		return Payment{Owed: l.Owed, Before: l.Paid}
+	}
+	l.forgiveBefore(f.Lo)
+	entries, most := l.EntriesOf(f), Value{}
+	for _, e := range entries {
+		most = most.orMore(e.Value)
+	}
+	hoped, owed := l.mostIfExact(f), l.Owed
+	p := Payment{Before: l.Paid}
+	if entries = l.lacking(entries); len(entries) > 0 {
+		p.Due, p.IsNew = min(l.enter(entries), most.Award), true
+		l.Owed = l.owedWith(0, 0)
+	}
+	p.Owed, p.InDoubt = l.Owed, hoped > l.Owed-owed
+	p.Paid = max(min(l.Owed-l.Paid, most.Worth), 0)
+	l.Paid += p.Paid
+	return p
+}
+
+func (v Value) orMore(o Value) Value {
+	return Value{Award: max(v.Award, o.Award), Worth: max(v.Worth, o.Worth)}
+}
+
+// Left returns what one more loss under a version would add, however great it was, if it began apart from all others.
+// It forgives a surplus as that loss would, so the ledger must not be stored afterward.
+func (l *Ledger) Left(version int) int64 {
+	l.forgiveBefore(NoLimit)
+	return l.owedWith(version, NoLimit) - l.Owed
+}
+
+// owedWith is [Owed] of all the entries, and of one more loss under some version that is apart from them all.
+func (l *Ledger) owedWith(version int, worth int64) int64 {
+	tallies := []tally{{}}
+	for v := range max(len(l.Parts), version+1) {
+		var p part
+		if v < len(l.Parts) {
+			p = l.Parts[v]
+		}
+		if v == version {
+			p.Plain.add(worth)
+		}
+		if sum := p.Plain.capped(); sum > 0 {
+			tallies = l.advance(tallies, []Entry{{First: v, Last: v, Value: Value{Worth: sum}}})
+		}
+		if p.Mixed > 0 {
+			tallies = l.advance(tallies, l.stormsNear(p.MixedEnd, p.MixedEnd)[0].Entries)
+		}
+	}
+	return best(tallies)
+}
+
+// enter joins some entries, which overlap, with the storms near them. It returns what that adds to the awards.
+func (l *Ledger) enter(entries []Entry) (due int64) {
+	hull := hullOf(entries)
+	near := l.stormsNear(hull.Lo, hull.Hi)
+	var all []Entry
+	var awarded int64
+	for _, s := range near {
+		l.count(s, -1)
+		all, awarded = append(all, s.Entries...), plus(awarded, s.Hull.Value.Award)
+	}
+	l.steps += len(all) * len(entries)
+	all = append(slices.DeleteFunc(all, func(x Entry) bool { return isCovered(x, entries) }), entries...)
+	slices.SortStableFunc(all, byEnd)
+	joined := &Storm{Hull: hullOf(all), Entries: all}
+	for _, s := range near { // It keeps the time of an entry that has been dropped, so that storms only ever grow.
+		joined.Hull = hullOf([]Entry{joined.Hull, s.Hull})
+	}
+	joined.Hull.Value = l.mostApart(all)
+	l.count(joined, +1)
+	l.replace(near, joined)
+	l.Longest = max(l.Longest, len(all))
+	return joined.Hull.Value.Award - awarded
+}
+
+// count adds a storm to the part of its first version, or takes it off.
+func (l *Ledger) count(s *Storm, sign int) {
+	for len(l.Parts) <= s.Hull.First {
+		l.Parts = append(l.Parts, part{})
+	}
+	if p := &l.Parts[s.Hull.First]; s.Hull.First == s.Hull.Last {
+		p.Plain.add(int64(sign) * s.Hull.Value.Worth)
+	} else {
+		p.Mixed, p.MixedEnd = p.Mixed+sign*len(s.Entries), s.Hull.Hi
+	}
+}
+
+// mostApart returns the greatest award, and the greatest worth, that any choice of some entries adds up to.
+func (l *Ledger) mostApart(entries []Entry) Value {
+	after := make([]Value, len(entries)+1)
+	for i, e := range entries {
+		before := after[apartFrom(e, entries[:i], l.hours)]
+		after[i+1] = after[i].orMore(Value{Award: plus(before.Award, e.Value.Award), Worth: plus(before.Worth, e.Value.Worth)})
+	}
+	l.steps += len(entries)
+	return after[len(entries)]
+}
+
+func hullOf(entries []Entry) Entry {
+	hull := entries[0]
+	for _, e := range entries {
+		hull = Entry{Lo: min(hull.Lo, e.Lo), Hi: max(hull.Hi, e.Hi), First: min(hull.First, e.First), Last: max(hull.Last, e.Last)}
+	}
+	return hull
+}

@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"iter"
+	"slices"
+	"sort"
+)
+
+// A Storm is a run of entries, which is more than the hours away from every other. A choice within one rules out nothing in another.
+type Storm struct {
+	_       struct{} `cbor:",toarray"`
+	Hull    Entry    // holds them all. Its Value is what their best choice adds up to, with no deductible or limit
+	Entries []Entry  // in order of their ends
+}
+
+// A Shelf yields, in order, the stored storms whose Hi is some time or later.
+type Shelf func(from int64) iter.Seq[*Storm]
+
+// storms are those of a ledger that are in memory.
+type storms struct {
+	shelf  Shelf
+	held   []*Storm         // in order
+	stored map[int64]*Storm // each that has been read from the shelf, by its Hi, even if another has since taken it in
+}
+
+// Near returns the entries that may have begun within the hours of some time.
+func (l *Ledger) Near(lo, hi int64) (entries []Entry) {
+	for _, s := range l.stormsNear(lo, hi) {
+		l.steps += len(s.Entries)
+		for _, e := range s.Entries {
+			if e.Hi+l.hours >= lo && e.Lo-l.hours <= hi {
+				entries = append(entries, e)
+			}
+		}
+	}
+	return entries
+}
+
+// stormsNear returns the storms that are within the hours of some time.
+func (l *Ledger) stormsNear(lo, hi int64) []*Storm {
+	lo, hi = lo-l.hours, hi+l.hours
+	if l.shelf != nil {
+		for s := range l.shelf(lo) {
+			l.steps += len(s.Entries)
+			if s.Hull.Lo <= hi {
+				l.take(s)
+			}
+			if s.Hull.Hi >= hi {
+				break
+			}
+		}
+	}
+	end := sort.Search(len(l.held), func(i int) bool { return l.held[i].Hull.Lo > hi })
+	return l.held[l.firstFrom(lo):end]
+}
+
+func (s *storms) firstFrom(hi int64) int {
+	return sort.Search(len(s.held), func(i int) bool { return s.held[i].Hull.Hi >= hi })
+}
+
+// take holds a storm from the shelf, unless it has been read before.
+func (s *storms) take(read *Storm) {
+	if s.stored[read.Hull.Hi] != nil {
+		return
+	}
+	if s.stored == nil {
+		s.stored = map[int64]*Storm{}
+	}
+	s.stored[read.Hull.Hi] = read
+	s.held = slices.Insert(s.held, s.firstFrom(read.Hull.Hi), read)
+}
+
+// replace puts a storm in the place of those that it has taken in.
+func (s *storms) replace(old []*Storm, joined *Storm) {
+	i := s.firstFrom(joined.Hull.Lo)
+	s.held = slices.Replace(s.held, i, i+len(old), joined)
+}
+
+// Changes returns the Hi of each storm that is to be taken off the shelf, and those that are then to be put there. Both are in order.
+func (l *Ledger) Changes() (gone []int64, made []*Storm) {
+	for hi, s := range l.stored {
+		if l.held[l.firstFrom(hi)] != s {
+			gone = append(gone, hi)
+		}
+	}
+	slices.Sort(gone)
+	return gone, slices.DeleteFunc(slices.Clone(l.held), func(s *Storm) bool { return l.stored[s.Hull.Hi] == s })
+}
