@@ -261,7 +261,7 @@ func TestBadParamsAndArgsNameTheField(t *testing.T) {
 }
 
 func TestAnswerSchema(t *testing.T) {
-	const want = `{"type":"object","properties":{"minutes":{"type":["number","string"],"description":"The delay, or 0 if on time. In minutes. ` +
+	const want = `{"type":"object","properties":{"minutes":{"type":["number","string","null"],"description":"The delay, or 0 if on time. In minutes. ` +
 		`If the page gives only a bound, write that in English, as in \"nearly 10\", \"more than 10\" or \"10 to 20\".","minimum":0}},"required":["minutes"]}`
 	if got := editedCase(`answer: {minutes: {type: number, min: 0, unit: minutes, about: "The delay, or 0 if on time."}}`, "equivalence: {minutes: exact}", "award: 1").Template().AnswerSchema(); string(got) != want {
 		t.Errorf("got %s", got)

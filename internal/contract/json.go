@@ -114,6 +114,8 @@ func (m manner) value(s *shape, raw []byte) (ref.Val, *Error) {
 		return m.object(s, raw)
 	case s.kind == listKind && raw[0] == '[':
 		return m.list(s, raw)
+	case m == forgiving && string(raw) == "null": // in a list
+		return nil, &Error{Problem: isMissing, Fix: "give a value of type " + string(s.kind)}
 	}
 	v := m.scalar(s, raw)
 	if v != nil {

@@ -59,3 +59,40 @@ func isCellIn(page, passage string, zeros int) bool {
 	headings := tablesScale.FindAllStringSubmatch(strings.ToLower(page), -1)
 	return !isMoney(strings.ToLower(passage)) && slices.ContainsFunc(headings, func(match []string) bool { return zerosIn[match[1]] == zeros })
 }
+
+// qualifiedFigure finds a figure with the bound before it, its multiplier, and the bound after its unit.
+var qualifiedFigure = regexp.MustCompile(`(\b(?:at least|at most|(?:more|less|fewer) than|nearly|almost) )?(?:us)?[$€£¥]?(\d+(?:,\d{3})*(?:\.\d+)?)` +
+	`( ?` + multipliers + `)?((?: [a-z]+)? (?:so far|and counting|or more)\b)?`)
+
+// CheckFigures doubts a plain number if a passage has that very figure only with a bound or a multiplier, as 180 for "at least 180 minutes".
+// It cannot be sure, and it knows only English. A figure that the passage lacks may have been worked out, and is not doubted.
+func (t *Template) CheckFigures(passage string, fields map[string]json.RawMessage) error {
+	for _, f := range t.answer.fields {
+		if !f.takesBounds || !f.numeric() || fields[f.name] == nil || multiplier.MatchString(strings.ToLower(string(fields[f.name]))) {
+			continue
+		}
+		given := forgiving.scalar(f, fields[f.name])
+		if given == nil || isInterval(given) {
+			continue
+		}
+		if words := f.qualifiedIn(strings.ToLower(passage), asFloat(given)); words != "" {
+			return fmt.Errorf("%s is %s, but the quote says %q. Keep the quote's bound or multiplier, if it belongs to this figure", f.name, fields[f.name], words)
+		}
+	}
+	return nil
+}
+
+// qualifiedIn returns the words that qualify a figure in a text, or "" if the text lacks the figure or also has it plain.
+func (s *shape) qualifiedIn(text string, figure float64) (words string) {
+	for _, match := range qualifiedFigure.FindAllStringSubmatch(text, -1) {
+		before, digits, times, after := match[1], match[2], match[3], match[5]
+		if amountsIn(digits, 0)[0] != figure {
+			continue
+		}
+		if before == "" && after == "" && (times == "" || s.zeros() > 0) {
+			return ""
+		}
+		words = match[0]
+	}
+	return words
+}

@@ -65,7 +65,7 @@ func (j *Judge) divide(t *task, v voice) bool {
 	if len(text) <= partBytes {
 		return false
 	}
-	shown.Rest, shown.Cut, shown.Headline = true, false, p.content().Headline
+	shown.Rest, shown.Cut = true, false
 	for from := 0; from+partOverlap < len(text); from += partBytes - partOverlap {
 		shown.Text = strings.ToValidUTF8(text[from:min(from+partBytes, len(text))], "")
 		p.parts = append(p.parts, &page{kind: p.kind, source: p.source, fetch: p.fetch, opened: true, fault: cmp.Or(p.fault, p.partRead), own: j.reading(t, shown), whole: p})

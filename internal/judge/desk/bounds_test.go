@@ -53,6 +53,10 @@ func TestARepairMayRespellAValueButNeverChooseOne(t *testing.T) {
 		{"number", `"72 max"`, stops},
 		{"{type: number, max: 400}", `500`, stops},
 		{"{type: number, unit: dollars}", `"¥500"`, stops},
+		{"{type: number, unit: dollars}", `"500 euros in cash"`, stops},
+		{"{type: number, unit: hours}", `"5 whole months"`, stops},
+		{"int", `"5 or 6 school districts"`, stops},
+		{"int", `"hundreds of school districts"`, stops},
 		{"int", `48.5`, stops},
 		{"bool", `"partly"`, stops},
 
@@ -60,12 +64,20 @@ func TestARepairMayRespellAValueButNeverChooseOne(t *testing.T) {
 		{"duration", `48`, isRepaired},
 		{"{type: number, unit: hours}", `"2h 30m"`, isRepaired},
 		{"number", `"1,5"`, isRepaired},
-		{"number", `""`, isRepaired},
 		{"date", `"03/04/2027"`, isRepaired},
 		{"{type: number, unit: millions of dollars}", `"$27,200"`, isRepaired},
 		{"{type: number, unit: billions}", `27200000000`, isRepaired},
 		{"{type: list, of: int}", `3`, isRepaired},
-		{"{type: object, fields: {hours: number}}", `{"hours": null}`, isRepaired},
+		{"int", `"more than 300 school districts"`, isRepaired},
+		{"int", `"10 to 20 school districts"`, isRepaired},
+		{"int", `"seventeen people"`, isRepaired},
+		{"number", `"magnitude 6.9"`, isRepaired},
+		{"{type: number, unit: hours}", `"53 hours of closure"`, isRepaired},
+		{"{type: number, unit: hours}", `"2 whole days"`, isRepaired},
+		{"{type: number, unit: hours}", `"mindestens 48 Stunden"`, isRepaired},
+		{"{type: number, unit: mph}", `"80 miles per hour"`, isRepaired},
+		{"{type: number, unit: metres}", `"6.9 m"`, isRepaired},
+		{"{type: number, unit: dollars}", `"500 US dollars"`, isRepaired},
 	} {
 		call := &judge.Call{Template: asking(c.field), Page: judge.Page{Text: quote}}
 		reply, err := parseReading(`{"answer": {"length": `+c.given+`}, "quote": "`+quote+`"}`, call)

@@ -3,6 +3,7 @@ package desk
 import (
 	"cmp"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/judge"
@@ -23,7 +24,43 @@ func passage(page string, quotes []string) string {
 			return found
 		}
 	}
+	return inAnyOrder(quotes, func(part string) string {
+		if len(part) < leastApart {
+			return ""
+		}
+		return passageIn(page, []string{part})
+	})
+}
+
+// leastApart is the bytes of a passage that may be quoted out of the page's order. Shorter ones could be made to say anything.
+const leastApart = 20
+
+// inAnyOrder returns the first quote of which every part is found, wherever that is.
+func inAnyOrder(quotes []string, find func(part string) string) string {
+	for _, quote := range quotes {
+		var found []string
+		for _, part := range ellipsis.Split(quote, maxParts) {
+			if hasWords(part) {
+				found = append(found, find(strings.TrimSpace(part)))
+			}
+		}
+		if len(found) > 0 && !slices.Contains(found, "") {
+			return shorten(strings.Join(found, " … "))
+		}
+	}
 	return ""
+}
+
+// passageOnWork also lets a quote have the requirements that a piece of work fails, from the question.
+// An answer that finds anything in the work must quote the work too.
+func passageOnWork(call *judge.Call, quotes []string, affirms bool) string {
+	found := inAnyOrder(quotes, func(part string) string {
+		return cmp.Or(passage(call.Page.Text, []string{part}), passage(call.Prompt, []string{part}))
+	})
+	if affirms && passage(call.Page.Text, ellipsis.Split(found, -1)) == "" {
+		return ""
+	}
+	return found
 }
 
 func passageIn(page string, quotes []string) string {

@@ -83,8 +83,7 @@ func (m Model) read(answer field, question string, pages []string) (string, erro
 	}
 	support := map[string]int{}
 	for _, page := range pages {
-		_, text, _ := strings.Cut(page, "\n") // after its URL
-		r := reading{Model: m, question: question, asked: wordsOf(question), statements: statementsOf(text)}
+		r := reading{Model: m, question: question, asked: wordsOf(question), statements: statementsOf(page)}
 		value, quote, found := r.object(answer)
 		if !found {
 			value, quote = map[string]string{"inconclusive": "too_early"}, ""

@@ -7,7 +7,7 @@ import (
 
 func ask(m Model, properties, question, page string) (string, error) {
 	return m.Answer("Answer.\n"+`{"type":"object","required":["x","hours","closed","level"],"properties":{`+properties+`}}`,
-		"<question-K>\n"+question+"\n</question-K>\n<page-K>\nhttp://a.example\n"+page+"\n</page-K>\n")
+		"<question-K>\n"+question+"\n</question-K>\n<page-K>\n"+page+"\n</page-K>\n")
 }
 
 const hours = `"hours":{"type":"number"}`

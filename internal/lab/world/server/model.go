@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/judge/desk"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
@@ -180,14 +181,17 @@ func readPrompt(material string) (p prompt, ok bool) {
 			return p, false
 		}
 		switch name, _, _ := strings.Cut(tag, "-"); name {
-		case "page":
-			url, text, _ := strings.Cut(inside, "\n")
-			page, known := world.ParseURL(url)
-			if !known {
-				page, known = parseNewsURL(url)
+		case "note":
+			if _, address, has := strings.Cut(inside, "\n"+desk.AddressNote); has && len(p.pages) == 0 {
+				p.url, _, _ = strings.Cut(address, "\n")
 			}
-			p.url, p.foreign = url, p.foreign || !known
-			p.pages = append(p.pages, readPage(page, text))
+		case "page":
+			page, known := world.ParseURL(p.url)
+			if !known {
+				page, known = parseNewsURL(p.url)
+			}
+			p.foreign = p.foreign || !known
+			p.pages = append(p.pages, readPage(page, inside))
 		case "first":
 			p.compares, p.first = true, inside
 		case "second":

@@ -98,7 +98,7 @@ func BenchmarkServeCompletion(b *testing.B) {
 	text := web.Parse(source.Request{}, page.Bytes(), "text/html").Text
 	body, _ := json.Marshal(map[string][]message{"messages": {
 		{"system", string(bytes.Repeat([]byte("word "), 220))},
-		{"user", "<page-K>\nhttp://harbour-times.example/port/kessa/latest\n" + text + "\n</page-K>\n"},
+		{"user", "<note-K>\nToday is Monday.\nIts address is http://harbour-times.example/port/kessa/latest\n</note-K>\n<page-K>\n" + text + "\n</page-K>\n"},
 	}})
 	s, w := New(world.New(calm())), discard{httptest.NewRecorder()}
 	for b.Loop() {
