@@ -19,6 +19,7 @@ import (
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // curl sends a request as a person would: with the token, and no content type.
@@ -32,7 +33,7 @@ func (n *network) curl(node int, request, body string, headers ...string) (*http
 		name, value, _ := strings.Cut(header, ": ")
 		r.Header.Set(name, value)
 	}
-	response, err := http.DefaultClient.Do(r)
+	response, err := virtual.Client(n.t).Do(r)
 	check(n.t, err)
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)

@@ -69,7 +69,7 @@ func TestALoadWithBadRowsMakesNoneAndNamesThemAll(t *testing.T) {
 // Another client takes an id after the check.
 func TestALoadThatFailsPartWaySaysWhatWasMade(t *testing.T) {
 	n := newNetwork(t)
-	policies, other, node := book(5000), n.client(), proxy(n.urls[0])
+	policies, other, node := book(5000), n.client(), n.proxy(n.urls[0])
 	take := sync.OnceFunc(func() {
 		if err := other.Create(t.Context(), "port_closure", client.Policy{ID: "X-4000", Params: []byte(kessa), Public: true}); err != nil {
 			t.Error(err)

@@ -18,6 +18,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -167,7 +168,7 @@ func TestOneApplicationsStreamsTakeOnlyTheirShareOfANode(t *testing.T) {
 	follow := func(token string) *bufio.Scanner {
 		r, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, n.urls[at]+"/v1/events?after=now", nil)
 		r.Header.Set("Authorization", "Bearer "+token)
-		response, err := http.DefaultClient.Do(r)
+		response, err := virtual.Client(n.t).Do(r)
 		check(t, err)
 		t.Cleanup(func() { response.Body.Close() })
 		return bufio.NewScanner(response.Body)

@@ -167,7 +167,7 @@ func TestALiarCannotForgeAStatement(t *testing.T) {
 	q, err := n.client().Ask(t.Context(), "kessa", "k", nil, client.WithStatement("We lay at anchor."))
 	check(t, err)
 	n.runUntil(q.ID, certificate.Final)
-	honest := proxy(n.urls[0])
+	honest := n.proxy(n.urls[0])
 	liar := n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !strings.HasSuffix(r.URL.Path, "/statements") {
 			honest.ServeHTTP(w, r)
@@ -194,7 +194,7 @@ func TestACallAboutAWebhookIsNoGoodAtAnotherNode(t *testing.T) {
 			w.Write([]byte(list))
 			return
 		}
-		proxy(n.urls[honest]).ServeHTTP(w, r)
+		n.proxy(n.urls[honest]).ServeHTTP(w, r)
 	}))
 	n.numbers[n.urls[liar]] = 6
 	c := n.client()

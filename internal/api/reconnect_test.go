@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestAnEventSourceIsToldWhenToComeBack(t *testing.T) {
@@ -22,7 +24,7 @@ func TestAnEventSourceIsToldWhenToComeBack(t *testing.T) {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, n.urls[0]+"/v1/events", nil)
 		check(t, err)
 		request.Header = c.header
-		reply, err := http.DefaultClient.Do(request)
+		reply, err := virtual.Client(n.t).Do(request)
 		check(t, err)
 		body, err := io.ReadAll(reply.Body)
 		check(t, err)

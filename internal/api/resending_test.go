@@ -26,6 +26,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -33,7 +34,7 @@ import (
 // eavesdropper serves a node honestly, and keeps its last write to send again.
 func (n *network) eavesdropper() (at int, sendAgain func() int) {
 	var last atomic.Pointer[func() int]
-	honest := proxy(n.urls[0])
+	honest := n.proxy(n.urls[0])
 	at = n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
 		r.Body = io.NopCloser(strings.NewReader(string(body)))
@@ -41,7 +42,7 @@ func (n *network) eavesdropper() (at int, sendAgain func() int) {
 		last.Store(new(func() int {
 			again, _ := http.NewRequest(method, n.urls[1]+path, strings.NewReader(string(body)))
 			again.Header = header
-			response, err := http.DefaultClient.Do(again)
+			response, err := virtual.Client(n.t).Do(again)
 			check(n.t, err)
 			response.Body.Close()
 			return response.StatusCode
@@ -725,7 +726,7 @@ func TestATextThatIsTooLongIsNeverSigned(t *testing.T) {
 	n := newNetwork(t)
 	sent := n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		t.Error("a node holds the signature of a request that will get 422")
-		proxy(n.urls[0]).ServeHTTP(w, r)
+		n.proxy(n.urls[0]).ServeHTTP(w, r)
 	}))
 	c, words := n.client().From(sent), strings.Repeat("x", 2049)
 	_, asking := c.Ask(t.Context(), "kessa", "long", nil, client.WithStatement(words))
@@ -785,7 +786,7 @@ func TestAClaimWhoseStatementWasErasedIsNotToldToUseANewKey(t *testing.T) {
 // A relay keeps each change of a webhook. After every call it sends them all again, and it repeats every other one at once, passing on only the second reply.
 func TestALateCopyOfAChangeOfAWebhookUndoesNothing(t *testing.T) {
 	n := newNetwork(t)
-	node := proxy(n.urls[n.withWebhooks(1)])
+	node := n.proxy(n.urls[n.withWebhooks(1)])
 	var mu sync.Mutex
 	var copies []func() int
 	at := n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -847,7 +848,7 @@ func TestALateCopyOfAChangeOfAWebhookUndoesNothing(t *testing.T) {
 func TestAChangeOfAWebhookThatIsInDoubtIsNotMadeAfresh(t *testing.T) {
 	n := newNetwork(t)
 	direct := n.withWebhooks(1)
-	node, other := proxy(n.urls[direct]), n.client()
+	node, other := n.proxy(n.urls[direct]), n.client()
 	var lost atomic.Bool
 	at := n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet || lost.Swap(true) {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -61,7 +62,7 @@ func TestASlowBodyIsNotRefused(t *testing.T) {
 	request, err := http.NewRequest(http.MethodPost, n.urls[0]+"/v1/contracts/kessa/questions", body)
 	check(t, err)
 	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Idempotency-Key": {"k"}, "Content-Type": {"application/json"}}
-	response, err := http.DefaultClient.Do(request)
+	response, err := virtual.Client(n.t).Do(request)
 	check(t, err)
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusAccepted {

@@ -104,6 +104,8 @@ type Config struct {
 	// Watch, if set, is told how the log is faring.
 	Watch Watcher
 
+	// Sockets, if set, takes the place of the machine's network.
+	Sockets mesh.Sockets
 	// Clock, if set, takes the place of time.Now in dating blocks and votes, and in judging others' dates.
 	Clock func() time.Time
 	// Select, if set, turns the entries that this validator is about to
@@ -169,6 +171,7 @@ func (cfg *Config) complete() error {
 	cfg.Pace = cmp.Or(cfg.Pace, 100*time.Millisecond)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.Watch = cmp.Or[Watcher](cfg.Watch, unwatched{})
+	cfg.Sockets = cmp.Or[mesh.Sockets](cfg.Sockets, mesh.TCP{})
 	if cfg.Made == nil {
 		cfg.Made = func() {}
 	}

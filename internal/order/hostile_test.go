@@ -15,6 +15,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
@@ -55,7 +56,7 @@ func newLiarAmong(t testing.TB, size int, adjust ...func(victim *Config)) *liar 
 // listen gives the liar a mesh from which to call its victim.
 func (l *liar) listen() {
 	var err error
-	if l.mesh, err = mesh.Listen("127.0.0.1:0", l.configs[l.self].Key); err != nil {
+	if l.mesh, err = mesh.ListenOn(virtual.Net(l.t), "127.0.0.1:0", l.configs[l.self].Key); err != nil {
 		l.t.Fatal(err)
 	}
 	l.mesh.SetMembers([]mesh.Member{{Number: l.victim.cfg.Self, Key: l.victim.public(), Addr: l.victim.cfg.Listen}})
@@ -202,7 +203,7 @@ func TestAStrangerGetsNoLink(t *testing.T) {
 	l := newLiar(t)
 	_, key, _ := ed25519.GenerateKey(nil)
 	cfg := l.victim.cfg
-	stranger, err := mesh.Listen("127.0.0.1:0", key)
+	stranger, err := mesh.ListenOn(virtual.Net(t), "127.0.0.1:0", key)
 	if err != nil {
 		t.Fatal(err)
 	}

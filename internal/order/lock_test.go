@@ -12,6 +12,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
@@ -97,7 +98,7 @@ func (s script) restart() {
 func (s script) call(turns ...int64) {
 	cfg := s.victim.cfg
 	for _, turn := range turns {
-		caller, err := mesh.Listen(freeAddr(s.t), s.member(turn).Key)
+		caller, err := mesh.ListenOn(virtual.Net(s.t), freeAddr(s.t), s.member(turn).Key)
 		s.must(err)
 		s.t.Cleanup(func() { caller.Close() })
 		caller.SetMembers([]mesh.Member{{Number: cfg.Self, Key: s.victim.public(), Addr: cfg.Listen}})
@@ -256,7 +257,7 @@ func takeStands(t *testing.T, member Config, said func(askersRound int32) stand)
 }
 
 func takeStandsByAsker(t *testing.T, member Config, said func(asker int, round int32) stand) *mesh.Mesh {
-	m, err := mesh.Listen(member.Members[member.Self].Addr, member.Key)
+	m, err := mesh.ListenOn(member.Sockets, member.Members[member.Self].Addr, member.Key)
 	if err != nil {
 		t.Fatal(err)
 	}

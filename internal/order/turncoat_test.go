@@ -14,6 +14,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
@@ -37,7 +38,7 @@ func dialAsTurncoat(c *cluster, self int, to ...int) *turncoat {
 	c.t.Helper()
 	c.stop(self)
 	l := &turncoat{cluster: c, self: self, honest: to, links: map[int]*mesh.Link{}}
-	m, err := mesh.Listen("127.0.0.1:0", c.configs[self].Key)
+	m, err := mesh.ListenOn(virtual.Net(c.t), "127.0.0.1:0", c.configs[self].Key)
 	if err != nil {
 		c.t.Fatal(err)
 	}

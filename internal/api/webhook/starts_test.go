@@ -3,19 +3,19 @@ package webhook
 import (
 	"errors"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"sync"
 	"testing"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestAnOldFileUndoesNoNewStart(t *testing.T) {
 	for _, how := range []string{"replayed", "made anew"} {
 		var posted sync.Map
-		web := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { posted.Store(r.Header.Get("webhook-id"), true) }))
+		web := virtual.Server(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { posted.Store(r.Header.Get("webhook-id"), true) }))
 		defer web.Close()
 		file, ctx := filepath.Join(t.TempDir(), "webhooks.json"), t.Context()
 		b, books := reopen(t, file), client.Webhook{Name: "books", URL: web.URL, Secret: client.NewWebhookSecret(), After: "2"}

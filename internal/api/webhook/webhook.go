@@ -14,6 +14,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"regexp"
 	"slices"
@@ -41,6 +42,8 @@ type Config struct {
 	// AllowPrivate lets webhooks reach private addresses. It is off since any application could then post into your own network. Turn
 	// it on in a dev cluster, or if you trust them all. Not measured, and in no journal entry.
 	AllowPrivate bool `json:"allow_private,omitempty"`
+	// Dial, if set, takes the place of the machine's network, for tests in virtual time. No file can set it.
+	Dial func(ctx context.Context, network, addr string) (net.Conn, error) `json:"-"`
 }
 
 // A Feed is the history of events, as each application may follow it.
@@ -114,6 +117,9 @@ func Open(file string, cfg Config, sockets int, ledger Ledger, logger *slog.Logg
 	transport, err := web.Transport(web.Config{Proxy: cfg.Proxy, AllowPrivate: cfg.AllowPrivate})
 	if err != nil {
 		return nil, err
+	}
+	if cfg.Dial != nil {
+		transport.DialContext = cfg.Dial
 	}
 	own, spare := turnsWithin(sockets)
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = spare, maxPosting+maxBorrowed

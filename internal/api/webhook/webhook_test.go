@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -24,6 +23,7 @@ import (
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/web"
 )
 
@@ -124,6 +124,9 @@ func (m *memory) arrive() {
 }
 
 func run(t testing.TB, file string, cfg Config, feed Feed) (_ *Board, stop func()) {
+	if cfg.AllowPrivate { // The guard against private addresses is tested on the real network.
+		cfg.Dial = virtual.Dialer(t)
+	}
 	b, err := Open(file, cfg, math.MaxInt32, ledgerOf(file), slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
@@ -139,14 +142,13 @@ func run(t testing.TB, file string, cfg Config, feed Feed) (_ *Board, stop func(
 // receive sets a hook whose receiver checks signatures, and answers as it is told.
 func receive(t testing.TB, b *Board, name string, answer func(id string, r *http.Request) int) {
 	verifier, _ := standard.NewWebhook(secret)
-	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	receiver := virtual.Server(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(r.Body)
 		if err == nil && verifier.Verify(body, r.Header) != nil {
 			t.Errorf("the signature of %s does not hold", body)
 		}
 		w.WriteHeader(answer(r.Header.Get("webhook-id"), r))
 	}))
-	t.Cleanup(receiver.Close)
 	if _, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: name, URL: receiver.URL, Secret: secret}, nil); err != nil {
 		t.Fatal(err)
 	}
@@ -247,7 +249,7 @@ func set(t *testing.T, b *Board, path string) error {
 
 // reopen returns the board after a restart. It delivers nothing.
 func reopen(t *testing.T, file string) *Board {
-	b, err := Open(file, Config{AllowPrivate: true}, math.MaxInt32, ledgerOf(file), slog.New(slog.DiscardHandler))
+	b, err := Open(file, Config{AllowPrivate: true, Dial: virtual.Dialer(t)}, math.MaxInt32, ledgerOf(file), slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -752,7 +754,7 @@ func TestAHooksPlaceDoesNotPassAGapUntilItsReceiverIsTold(t *testing.T) {
 func TestAHookThatTakesOnlyResultsHasMissedNothing(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, gapped{three})
 	posted := make(chan client.WebhookEvent, 1)
-	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	receiver := virtual.Server(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var delivery client.WebhookEvent
 		_ = json.NewDecoder(r.Body).Decode(&delivery) // An empty one fails below.
 		select {
@@ -774,7 +776,7 @@ func TestABusyReceiverIsLeftAloneForItsRetryAfter(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, history{events, events})
 	var early atomic.Int32
 	ready := sync.OnceValue(func() time.Time { return time.Now().Add(2 * time.Second) })
-	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	receiver := virtual.Server(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		if time.Now().Before(ready()) {
 			early.Add(1)
 			w.Header().Set("Retry-After", "2")
@@ -794,7 +796,7 @@ func TestABusyReceiverIsLeftAloneForItsRetryAfter(t *testing.T) {
 func TestHungReceiversTakeOnlyTheSocketsThatTheNodeCanSpare(t *testing.T) {
 	const sockets = 384 // of a process that may open 1,024 files
 	file := filepath.Join(t.TempDir(), "webhooks.json")
-	b, err := Open(file, Config{AllowPrivate: true}, sockets, ledgerOf(file), slog.New(slog.DiscardHandler))
+	b, err := Open(file, Config{AllowPrivate: true, Dial: virtual.Dialer(t)}, sockets, ledgerOf(file), slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
