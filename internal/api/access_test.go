@@ -20,6 +20,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -42,6 +43,10 @@ func (n *network) clientWith(token string) *client.Client {
 
 // The test walks the OpenAPI document, so it covers routes that are yet to be written.
 func TestNoRouteShowsAPrivateClaimToAStranger(t *testing.T) {
+	virtual.Test(t, testNoRouteShowsAPrivateClaimToAStranger)
+}
+
+func testNoRouteShowsAPrivateClaimToAStranger(t *testing.T) {
 	n := newNetwork(t)
 	rival := n.enrol("rival")
 	var ids []string
@@ -84,6 +89,10 @@ func TestNoRouteShowsAPrivateClaimToAStranger(t *testing.T) {
 }
 
 func TestAHolderAndThePublicSeeWhatIsTheirs(t *testing.T) {
+	virtual.Test(t, testAHolderAndThePublicSeeWhatIsTheirs)
+}
+
+func testAHolderAndThePublicSeeWhatIsTheirs(t *testing.T) {
 	n := newNetwork(t)
 	public, holder := client.NewHolder()
 	check(t, n.client().Create(t.Context(), "port_closure",
@@ -109,6 +118,10 @@ func TestAHolderAndThePublicSeeWhatIsTheirs(t *testing.T) {
 }
 
 func TestBeingNamedPutsNothingInAnApplicationsLists(t *testing.T) {
+	virtual.Test(t, testBeingNamedPutsNothingInAnApplicationsLists)
+}
+
+func testBeingNamedPutsNothingInAnApplicationsLists(t *testing.T) {
 	n := newNetwork(t)
 	broker := n.enrol("broker")
 	check(t, n.client().Create(t.Context(), "port_closure",
@@ -146,6 +159,10 @@ func TestBeingNamedPutsNothingInAnApplicationsLists(t *testing.T) {
 }
 
 func TestASignedReadIsGoodForOneTargetAndAShortTime(t *testing.T) {
+	virtual.Test(t, testASignedReadIsGoodForOneTargetAndAShortTime)
+}
+
+func testASignedReadIsGoodForOneTargetAndAShortTime(t *testing.T) {
 	n := newNetwork(t)
 	id, other := n.ask("k"), n.ask("other")
 	signed := func(at time.Time, with ed25519.PrivateKey) []string {
@@ -162,6 +179,10 @@ func TestASignedReadIsGoodForOneTargetAndAShortTime(t *testing.T) {
 }
 
 func TestTokensHaveScopesExpireAndAreRevoked(t *testing.T) {
+	virtual.Test(t, testTokensHaveScopesExpireAndAreRevoked)
+}
+
+func testTokensHaveScopesExpireAndAreRevoked(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx, id := n.client(), t.Context(), n.ask("first")
 	reads, readKey, err := c.NewToken(ctx, "desk", []string{"read"}, time.Time{})
@@ -180,6 +201,10 @@ func TestTokensHaveScopesExpireAndAreRevoked(t *testing.T) {
 }
 
 func TestATokenExpiresThoughTheLogStandsStill(t *testing.T) {
+	virtual.Test(t, testATokenExpiresThoughTheLogStandsStill)
+}
+
+func testATokenExpiresThoughTheLogStandsStill(t *testing.T) {
 	n := newNetwork(t)
 	id := n.ask("first")
 	n.runUntil(id, certificate.Final)
@@ -196,6 +221,10 @@ func TestATokenExpiresThoughTheLogStandsStill(t *testing.T) {
 }
 
 func TestAKeyIsRotatedWithNoDowntime(t *testing.T) {
+	virtual.Test(t, testAKeyIsRotatedWithNoDowntime)
+}
+
+func testAKeyIsRotatedWithNoDowntime(t *testing.T) {
 	n := newNetwork(t)
 	old, ctx := n.client(), t.Context()
 	before, err := old.Ask(ctx, "kessa", "k", nil, client.WithStatement("We lay at anchor."))
@@ -223,6 +252,10 @@ func TestAKeyIsRotatedWithNoDowntime(t *testing.T) {
 }
 
 func TestWordsStayOffTheLogUntilTheyAreErased(t *testing.T) {
+	virtual.Test(t, testWordsStayOffTheLogUntilTheyAreErased)
+}
+
+func testWordsStayOffTheLogUntilTheyAreErased(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx := n.client(), t.Context()
 	n.expect(0, ask, `{"args":{"statement":"Our cook fell ill.","incident":"latest"},"metadata":{"ref": 7}}`, 202, `"args":{"incident":"latest"},"metadata":{"ref":7}`)
@@ -269,6 +302,10 @@ func TestWordsStayOffTheLogUntilTheyAreErased(t *testing.T) {
 }
 
 func TestTheAccessLogSaysWhoAndHoldsNoSecret(t *testing.T) {
+	virtual.Test(t, testTheAccessLogSaysWhoAndHoldsNoSecret)
+}
+
+func testTheAccessLogSaysWhoAndHoldsNoSecret(t *testing.T) {
 	n := newNetwork(t)
 	var lines bytes.Buffer
 	config := n.nodes[0].config
@@ -286,6 +323,10 @@ func TestTheAccessLogSaysWhoAndHoldsNoSecret(t *testing.T) {
 }
 
 func TestNobodyCanPutAClaimInAHoldersLists(t *testing.T) {
+	virtual.Test(t, testNobodyCanPutAClaimInAHoldersLists)
+}
+
+func testNobodyCanPutAClaimInAHoldersLists(t *testing.T) {
 	n := newNetwork(t)
 	public, holder := client.NewHolder()
 	rival := n.clientWith(n.enrol("rival"))
@@ -300,6 +341,10 @@ func TestNobodyCanPutAClaimInAHoldersLists(t *testing.T) {
 
 // API.md: "Nobody can put a claim in your lists." Any application can put one in a holder's.
 func TestAStrangerPutsAClaimInAHoldersLists(t *testing.T) {
+	virtual.Test(t, testAStrangerPutsAClaimInAHoldersLists)
+}
+
+func testAStrangerPutsAClaimInAHoldersLists(t *testing.T) {
 	n := newNetwork(t)
 	public, token := client.NewHolder()
 	stranger := n.clientWith(n.enrol("stranger"))
@@ -316,6 +361,10 @@ func TestAStrangerPutsAClaimInAHoldersLists(t *testing.T) {
 
 // The holder asks with its own key in the sponsor's name, and follows the claim as itself.
 func TestAHolderAsksThroughASponsor(t *testing.T) {
+	virtual.Test(t, testAHolderAsksThroughASponsor)
+}
+
+func testAHolderAsksThroughASponsor(t *testing.T) {
 	n := newNetwork(t)
 	public, token := client.NewHolder()
 	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "held", Params: []byte(kessa), Cover: always, Holder: public}))

@@ -59,6 +59,10 @@ func (n *network) ask(key string) string {
 const ask = "POST /v1/contracts/kessa/questions"
 
 func TestAQuestionIsProvedFromReceiptToResult(t *testing.T) {
+	virtual.Test(t, testAQuestionIsProvedFromReceiptToResult)
+}
+
+func testAQuestionIsProvedFromReceiptToResult(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx := n.client(), t.Context()
 	q, err := c.Ask(ctx, "kessa", "k", []byte(`{ "statement": "<b>é</b> & \u2028" }`))
@@ -96,6 +100,10 @@ func TestAQuestionIsProvedFromReceiptToResult(t *testing.T) {
 }
 
 func TestAKeyNamesOneQuestionAtEveryNode(t *testing.T) {
+	virtual.Test(t, testAKeyNamesOneQuestionAtEveryNode)
+}
+
+func testAKeyNamesOneQuestionAtEveryNode(t *testing.T) {
 	n := newNetwork(t)
 	id := n.ask("k")
 	n.expect(1, ask, `{ "args": { } }`, 202, id)
@@ -106,6 +114,10 @@ func TestAKeyNamesOneQuestionAtEveryNode(t *testing.T) {
 }
 
 func TestANodeThatLagsNeverAnswersFromItsPast(t *testing.T) {
+	virtual.Test(t, testANodeThatLagsNeverAnswersFromItsPast)
+}
+
+func testANodeThatLagsNeverAnswersFromItsPast(t *testing.T) {
 	n := newNetwork(t)
 	n.set(1, func(node *node) { node.lags = true })
 
@@ -125,6 +137,10 @@ func TestANodeThatLagsNeverAnswersFromItsPast(t *testing.T) {
 }
 
 func TestANodeOfAHaltedLogServesOnlyWhatHasEnded(t *testing.T) {
+	virtual.Test(t, testANodeOfAHaltedLogServesOnlyWhatHasEnded)
+}
+
+func testANodeOfAHaltedLogServesOnlyWhatHasEnded(t *testing.T) {
 	n := newNetwork(t)
 	ended := n.ask("ended")
 	n.runUntil(ended, certificate.Final)
@@ -152,6 +168,10 @@ func (slowToFail) Sync(context.Context) error {
 
 // Other work keeps the node's one processor busy. To hold the readers back would do its log no good.
 func TestABusyNodeThatIsCutOffServesEveryReaderOfWhatHasEnded(t *testing.T) {
+	virtual.Test(t, testABusyNodeThatIsCutOffServesEveryReaderOfWhatHasEnded)
+}
+
+func testABusyNodeThatIsCutOffServesEveryReaderOfWhatHasEnded(t *testing.T) {
 	const readers = 200
 	n := newNetwork(t)
 	ended := n.ask("ended")
@@ -184,6 +204,10 @@ func TestABusyNodeThatIsCutOffServesEveryReaderOfWhatHasEnded(t *testing.T) {
 }
 
 func TestOverloadRefusesOnlyNewQuestions(t *testing.T) {
+	virtual.Test(t, testOverloadRefusesOnlyNewQuestions)
+}
+
+func testOverloadRefusesOnlyNewQuestions(t *testing.T) {
 	n := newNetwork(t)
 	id := n.ask("known")
 	n.runUntil(id, certificate.Accepted)
@@ -197,6 +221,10 @@ func TestOverloadRefusesOnlyNewQuestions(t *testing.T) {
 }
 
 func TestOnlyNamedApplicationsMayAsk(t *testing.T) {
+	virtual.Test(t, testOnlyNamedApplicationsMayAsk)
+}
+
+func testOnlyNamedApplicationsMayAsk(t *testing.T) {
 	n := newNetwork(t)
 	public, key, _ := ed25519.GenerateKey(nil)
 	guest, ctx := n.clientFor("guest", key), t.Context()
@@ -217,6 +245,10 @@ func TestOnlyNamedApplicationsMayAsk(t *testing.T) {
 }
 
 func TestContractsAreCreatedInBulk(t *testing.T) {
+	virtual.Test(t, testContractsAreCreatedInBulk)
+}
+
+func testContractsAreCreatedInBulk(t *testing.T) {
 	n := newNetwork(t)
 	policies := make([]client.Policy, 4000) // too many for one request
 	for i := range policies {
@@ -228,6 +260,10 @@ func TestContractsAreCreatedInBulk(t *testing.T) {
 }
 
 func TestBadInputNamesItsFieldAndChangesNothing(t *testing.T) {
+	virtual.Test(t, testBadInputNamesItsFieldAndChangesNothing)
+}
+
+func testBadInputNamesItsFieldAndChangesNothing(t *testing.T) {
 	n := newNetwork(t)
 	broken, _ := json.Marshal(strings.Replace(string(examples.Source("port_closure")), "answer.closed &&", "answer.shut &&", 1))
 	never := client.QuestionID("acme", "never")
@@ -298,6 +334,10 @@ func TestBadInputNamesItsFieldAndChangesNothing(t *testing.T) {
 }
 
 func TestTheAPIDescribesItself(t *testing.T) {
+	virtual.Test(t, testTheAPIDescribesItself)
+}
+
+func testTheAPIDescribesItself(t *testing.T) {
 	n := newNetwork(t)
 	n.expect(0, "GET /openapi.json", "", 200, `"openapi":"3.1`)
 	n.expect(0, "GET /docs", "", 200, `<h3 id="ask">Ask a question</h3>`)

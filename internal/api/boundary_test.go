@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/epoch"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -33,6 +34,10 @@ func (l latecomer) Submit(ctx context.Context, r *record.Request) (seal.Proof, *
 
 // A keeper that leaves can hand on only what the log bears out by then.
 func TestAStatementThatCrossesABoundaryIsKeptByTheNewKeepers(t *testing.T) {
+	virtual.Test(t, testAStatementThatCrossesABoundaryIsKeptByTheNewKeepers)
+}
+
+func testAStatementThatCrossesABoundaryIsKeptByTheNewKeepers(t *testing.T) {
 	const words = "We lay at anchor."
 	n := newNetwork(t)
 	has := func(v int) bool {

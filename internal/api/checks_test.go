@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func book(size int) []client.Policy {
@@ -68,6 +69,10 @@ func TestALoadWithBadRowsMakesNoneAndNamesThemAll(t *testing.T) {
 
 // Another client takes an id after the check.
 func TestALoadThatFailsPartWaySaysWhatWasMade(t *testing.T) {
+	virtual.Test(t, testALoadThatFailsPartWaySaysWhatWasMade)
+}
+
+func testALoadThatFailsPartWaySaysWhatWasMade(t *testing.T) {
 	n := newNetwork(t)
 	policies, other, node := book(5000), n.client(), n.proxy(n.urls[0])
 	take := sync.OnceFunc(func() {
@@ -92,6 +97,10 @@ func TestALoadThatFailsPartWaySaysWhatWasMade(t *testing.T) {
 }
 
 func TestACheckOfPoliciesNeedsTheRightToMakeThem(t *testing.T) {
+	virtual.Test(t, testACheckOfPoliciesNeedsTheRightToMakeThem)
+}
+
+func testACheckOfPoliciesNeedsTheRightToMakeThem(t *testing.T) {
 	n := newNetwork(t)
 	const route = "POST /v1/templates/port_closure/checks"
 	body := fmt.Sprintf(`{"contracts":[{"id":"a","params":%s},{"id":"b","colour":1}]}`, kessa)

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -27,6 +28,10 @@ func (c countingNode) Submit(ctx context.Context, r *record.Request) (seal.Proof
 
 // Among 400, a client that asks for no proof believes a refusal from 134 nodes. Their copies of late appeals were once half of every block.
 func TestTheWitnessesOfARefusedAppealCarryNoCopies(t *testing.T) {
+	virtual.Test(t, testTheWitnessesOfARefusedAppealCarryNoCopies)
+}
+
+func testTheWitnessesOfARefusedAppealCarryNoCopies(t *testing.T) {
 	n, carried := newNetwork(t), new(atomic.Int64)
 	id := n.ask("k")
 	n.urls = nil
@@ -50,6 +55,10 @@ func TestTheWitnessesOfARefusedAppealCarryNoCopies(t *testing.T) {
 }
 
 func TestAnAppealThatWasTakenIsNotCarriedAgain(t *testing.T) {
+	virtual.Test(t, testAnAppealThatWasTakenIsNotCarriedAgain)
+}
+
+func testAnAppealThatWasTakenIsNotCarriedAgain(t *testing.T) {
 	n, carried := newNetwork(t), new(atomic.Int64)
 	id := n.ask("k")
 	n.urls = nil

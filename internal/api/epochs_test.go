@@ -5,10 +5,15 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/epoch"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // Whole changes are tried on real validators, in package e2e.
 func TestAnyoneMayReadEpochsAndHandOneIn(t *testing.T) {
+	virtual.Test(t, testAnyoneMayReadEpochsAndHandOneIn)
+}
+
+func testAnyoneMayReadEpochsAndHandOneIn(t *testing.T) {
 	n := newNetwork(t)
 	n.expect(0, "GET /v1/epochs/0", "", 200, `{"number":0,"first":1}`)
 	n.expect(0, "GET /v1/epochs/1", "", 404, "the network is in epoch 0")

@@ -15,12 +15,17 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 func (n *network) say(answer string) { n.set(0, func(*node) { n.says = answer }) }
 
 func TestEachStepIsAnEventAndEachSideHasItsWindow(t *testing.T) {
+	virtual.Test(t, testEachStepIsAnEventAndEachSideHasItsWindow)
+}
+
+func testEachStepIsAnEventAndEachSideHasItsWindow(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx := n.client(), t.Context()
 	public, token := client.NewHolder()
@@ -70,6 +75,10 @@ func TestEachStepIsAnEventAndEachSideHasItsWindow(t *testing.T) {
 }
 
 func TestPagesOfEventsAreTheSameAtEveryNodeAndLeaveNoneOut(t *testing.T) {
+	virtual.Test(t, testPagesOfEventsAreTheSameAtEveryNodeAndLeaveNoneOut)
+}
+
+func testPagesOfEventsAreTheSameAtEveryNodeAndLeaveNoneOut(t *testing.T) {
 	n := newNetwork(t)
 	var keys []string
 	for i := range 400 { // Their notices and results fill several pages each, and overlap.
@@ -109,6 +118,10 @@ func TestPagesOfEventsAreTheSameAtEveryNodeAndLeaveNoneOut(t *testing.T) {
 }
 
 func TestListsReachTheQuestionsThatWaitOnDisk(t *testing.T) {
+	virtual.Test(t, testListsReachTheQuestionsThatWaitOnDisk)
+}
+
+func testListsReachTheQuestionsThatWaitOnDisk(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx := n.client(), t.Context()
 	patient := strings.Replace(string(template), "name: port_closure", "name: patient\nappeal_window: 2h", 1)
@@ -203,6 +216,10 @@ func TestAGapHoldsNoResultBackAndIsTold(t *testing.T) {
 
 // The missing events come while a reader does no more than follow its cursor.
 func TestAReaderWaitsAtAGapAndGetsItsEventsWhenTheyCome(t *testing.T) {
+	virtual.Test(t, testAReaderWaitsAtAGapAndGetsItsEventsWhenTheyCome)
+}
+
+func testAReaderWaitsAtAGapAndGetsItsEventsWhenTheyCome(t *testing.T) {
 	n := newNetwork(t)
 	n.runUntil(n.ask("first"), certificate.Final)
 	second := n.ask("second")
@@ -247,6 +264,10 @@ func TestAReaderWaitsAtAGapAndGetsItsEventsWhenTheyCome(t *testing.T) {
 
 // A reader was served an event, whose block a recovery then gave up. Another block has that height now.
 func TestAnEventsIDFromABlockThatWasGivenUpIsToldAndNotUsedAgain(t *testing.T) {
+	virtual.Test(t, testAnEventsIDFromABlockThatWasGivenUpIsToldAndNotUsedAgain)
+}
+
+func testAnEventsIDFromABlockThatWasGivenUpIsToldAndNotUsedAgain(t *testing.T) {
 	n := newNetwork(t)
 	n.runUntil(n.ask("first"), certificate.Final)
 	var kept uint64
@@ -327,6 +348,10 @@ func twiceRecovered(t *testing.T) (n *network, backend renumbered, firsts [3]uin
 
 // A recovery that was given up may have gone on from result 1. Its readers then never had the two that come next here.
 func TestAReaderOfALostHistoryIsSentBackToAPlaceThatItShares(t *testing.T) {
+	virtual.Test(t, testAReaderOfALostHistoryIsSentBackToAPlaceThatItShares)
+}
+
+func testAReaderOfALostHistoryIsSentBackToAPlaceThatItShares(t *testing.T) {
 	n, backend, firsts := twiceRecovered(t)
 	at := n.serve(api.New(backend.config, backend))
 	for last, from := range map[uint64]uint64{4: 2, firsts[0] + 2: firsts[0], firsts[1]: 0} {
@@ -340,6 +365,10 @@ func TestAReaderOfALostHistoryIsSentBackToAPlaceThatItShares(t *testing.T) {
 }
 
 func TestTheOverviewHasResultsFromBeforeARecovery(t *testing.T) {
+	virtual.Test(t, testTheOverviewHasResultsFromBeforeARecovery)
+}
+
+func testTheOverviewHasResultsFromBeforeARecovery(t *testing.T) {
 	n, backend, _ := twiceRecovered(t)
 	var o client.Overview
 	_, text := n.curl(n.serve(api.New(backend.config, backend)), "GET /v1/overview", "")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // A halted node notes how long it was given to hear from its log, and does not.
@@ -24,6 +25,10 @@ func (h halted) Sync(ctx context.Context) error {
 }
 
 func TestAReadersTimeoutHoldsOnAHaltedLog(t *testing.T) {
+	virtual.Test(t, testAReadersTimeoutHoldsOnAHaltedLog)
+}
+
+func testAReadersTimeoutHoldsOnAHaltedLog(t *testing.T) {
 	n := newNetwork(t)
 	stuck := halted{n.nodes[0], make(chan time.Duration, 1)}
 	reply := httptest.NewRecorder()
@@ -50,6 +55,10 @@ func (l *lastBlock) Sync(ctx context.Context) error {
 
 // A recovery could give that block up, though most disks are left.
 func TestNothingIsToldOfTheLogsNewestBlock(t *testing.T) {
+	virtual.Test(t, testNothingIsToldOfTheLogsNewestBlock)
+}
+
+func testNothingIsToldOfTheLogsNewestBlock(t *testing.T) {
 	n := newNetwork(t)
 	for _, target := range []string{"/v1/questions/" + n.ask("open"), "/v1/questions", "/v1/contracts/none", "/v1/templates/port_closure"} {
 		reply, request := httptest.NewRecorder(), httptest.NewRequest("GET", target, nil)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 type slowLog struct{ api.Backend }
@@ -23,6 +24,10 @@ func (s slowLog) Sync(ctx context.Context) error {
 // The node has one processor, and its log has become slow. The test plays the log, which needs
 // a few turns for its next block, just as a flood arrives. It counts turns, so the machine's speed is no matter.
 func TestAFloodOfRequestsDoesNotGoAheadOfASlowLog(t *testing.T) {
+	virtual.Test(t, testAFloodOfRequestsDoesNotGoAheadOfASlowLog)
+}
+
+func testAFloodOfRequestsDoesNotGoAheadOfASlowLog(t *testing.T) {
 	const flood, turns = 2000, 20
 	node := newNetwork(t).nodes[0]
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))

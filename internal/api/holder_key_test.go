@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 const moveHeld, askHeld = "POST /v1/contracts/held/moves", "POST /v1/contracts/held/questions"
@@ -50,11 +51,15 @@ func TestANodeThatIsBehindHeedsAHoldersNewKey(t *testing.T) {
 			n.expect(1, "POST /v1/questions/"+n.open+"/appeals", "{}", 202, "", bearer(n.holder))
 		},
 	} {
-		t.Run(name, func(t *testing.T) { attempt(replaceHolderKey(t)) })
+		virtual.Run(t, name, func(t *testing.T) { attempt(replaceHolderKey(t)) })
 	}
 }
 
 func TestAPayerAndItsHolderTogetherReplaceALeakedKey(t *testing.T) {
+	virtual.Test(t, testAPayerAndItsHolderTogetherReplaceALeakedKey)
+}
+
+func testAPayerAndItsHolderTogetherReplaceALeakedKey(t *testing.T) {
 	n := replaceHolderKey(t)
 	old, holder, ended, open := n.old, n.holder, n.ended, n.open
 	n.expect(0, "POST /v1/questions/"+open+"/appeals", "{}", 403, "", bearer(old))
@@ -76,6 +81,10 @@ func TestAPayerAndItsHolderTogetherReplaceALeakedKey(t *testing.T) {
 }
 
 func TestNobodyTakesAHoldersRightsAlone(t *testing.T) {
+	virtual.Test(t, testNobodyTakesAHoldersRightsAlone)
+}
+
+func testNobodyTakesAHoldersRightsAlone(t *testing.T) {
 	n := newNetwork(t)
 	key, holder := client.NewHolder()
 	other, _ := client.NewHolder()
@@ -109,6 +118,10 @@ func TestNobodyTakesAHoldersRightsAlone(t *testing.T) {
 }
 
 func TestProposingThePresentKeyWithdrawsAnother(t *testing.T) {
+	virtual.Test(t, testProposingThePresentKeyWithdrawsAnother)
+}
+
+func testProposingThePresentKeyWithdrawsAnother(t *testing.T) {
 	n := replaceHolderKey(t)
 	thief, _ := client.NewHolder()
 	shown, err := n.client().Contract(t.Context(), "held")
@@ -119,6 +132,10 @@ func TestProposingThePresentKeyWithdrawsAnother(t *testing.T) {
 }
 
 func TestAnAppealThatWasTakenIsNotRefusedAfterAChangeOfKey(t *testing.T) {
+	virtual.Test(t, testAnAppealThatWasTakenIsNotRefusedAfterAChangeOfKey)
+}
+
+func testAnAppealThatWasTakenIsNotRefusedAfterAChangeOfKey(t *testing.T) {
 	n := replaceHolderKey(t)
 	next, _ := client.NewHolder()
 	appeal := "POST /v1/questions/" + n.open + "/appeals"
@@ -129,6 +146,10 @@ func TestAnAppealThatWasTakenIsNotRefusedAfterAChangeOfKey(t *testing.T) {
 }
 
 func TestAKeyCanBeProposedAgainAfterAMove(t *testing.T) {
+	virtual.Test(t, testAKeyCanBeProposedAgainAfterAMove)
+}
+
+func testAKeyCanBeProposedAgainAfterAMove(t *testing.T) {
 	n := replaceHolderKey(t)
 	next, token := client.NewHolder()
 	propose := client.Move{Holder: next, Propose: true}
@@ -163,7 +184,7 @@ func TestWhatAKeyWasRefusedStaysRefusedOnceItIsTheHolders(t *testing.T) {
 			return c.Move(t.Context(), "held", "early", client.Move{Holder: last})
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			n := replaceHolderKey(t)
 			next, token := client.NewHolder()
 			liar, sendAgain := n.eavesdropper()
@@ -182,6 +203,10 @@ func TestWhatAKeyWasRefusedStaysRefusedOnceItIsTheHolders(t *testing.T) {
 }
 
 func TestANodeThatIsBehindDoesNotRefuseAnOldKeysAppealThatWasTaken(t *testing.T) {
+	virtual.Test(t, testANodeThatIsBehindDoesNotRefuseAnOldKeysAppealThatWasTaken)
+}
+
+func testANodeThatIsBehindDoesNotRefuseAnOldKeysAppealThatWasTaken(t *testing.T) {
 	n := replaceHolderKey(t)
 	next, _ := client.NewHolder()
 	appeal := "POST /v1/questions/" + n.open + "/appeals"
@@ -191,6 +216,10 @@ func TestANodeThatIsBehindDoesNotRefuseAnOldKeysAppealThatWasTaken(t *testing.T)
 }
 
 func TestAStrangersAppealDoesNotShowWhetherItsQuestionHasEnded(t *testing.T) {
+	virtual.Test(t, testAStrangersAppealDoesNotShowWhetherItsQuestionHasEnded)
+}
+
+func testAStrangersAppealDoesNotShowWhetherItsQuestionHasEnded(t *testing.T) {
 	n := replaceHolderKey(t)
 	_, open := n.curl(0, "POST /v1/questions/"+n.open+"/appeals", "{}", bearer(n.old))
 	n.expect(0, "POST /v1/questions/"+n.ended+"/appeals", "{}", 403, open, bearer(n.old))

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 
 	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // A stalled body has begun to be read, and does not end until it is let go.
@@ -87,6 +88,10 @@ func TestOneStrangerCannotTakeEveryTurn(t *testing.T) {
 
 // A signature's header is all that it takes to get past the schema.
 func TestAStrangerWhoSkipsTheSchemaGetsNothingFinal(t *testing.T) {
+	virtual.Test(t, testAStrangerWhoSkipsTheSchemaGetsNothingFinal)
+}
+
+func testAStrangerWhoSkipsTheSchemaGetsNothingFinal(t *testing.T) {
 	n := newNetwork(t)
 	question := "/v1/questions/" + n.ask("k")
 	headers := []string{"Authorization: ", "Tallyhall-App: acme", "Tallyhall-Signature: " + strings.Repeat("00", 64)}

@@ -24,6 +24,10 @@ import (
 
 // A key that has expired may be added again, with fewer scopes than when it set its webhook.
 func TestAWebhookNeedsItsKeysScopesAtEachDelivery(t *testing.T) {
+	virtual.Test(t, testAWebhookNeedsItsKeysScopesAtEachDelivery)
+}
+
+func testAWebhookNeedsItsKeysScopesAtEachDelivery(t *testing.T) {
 	n := newNetwork(t)
 	for scopes, want := range map[string]bool{"ask": false, "manage": false, "read manage": true} {
 		_, key, err := n.client().NewToken(t.Context(), "broker", strings.Fields(scopes), time.Time{})
@@ -36,6 +40,10 @@ func TestAWebhookNeedsItsKeysScopesAtEachDelivery(t *testing.T) {
 }
 
 func TestACheckOfAChangeNamesNoPolicyOfAnothers(t *testing.T) {
+	virtual.Test(t, testACheckOfAChangeNamesNoPolicyOfAnothers)
+}
+
+func testACheckOfAChangeNamesNoPolicyOfAnothers(t *testing.T) {
 	n := newNetwork(t)
 	rival := n.enrol("rival")
 	policies := make([]client.Policy, 1000)
@@ -50,6 +58,10 @@ func TestACheckOfAChangeNamesNoPolicyOfAnothers(t *testing.T) {
 }
 
 func TestASponsorCannotExportAPolicysTerms(t *testing.T) {
+	virtual.Test(t, testASponsorCannotExportAPolicysTerms)
+}
+
+func testASponsorCannotExportAPolicysTerms(t *testing.T) {
 	n := newNetwork(t)
 	public, secret, _ := ed25519.GenerateKey(nil)
 	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "held", Params: []byte(kessa), Cover: always, Holder: hex.EncodeToString(public)}))
@@ -64,6 +76,10 @@ func TestASponsorCannotExportAPolicysTerms(t *testing.T) {
 }
 
 func TestAKeyThatCannotReadMakesNoPublicPolicy(t *testing.T) {
+	virtual.Test(t, testAKeyThatCannotReadMakesNoPublicPolicy)
+}
+
+func testAKeyThatCannotReadMakesNoPublicPolicy(t *testing.T) {
 	n := newNetwork(t)
 	manager, _, err := n.client().NewToken(t.Context(), "manager", []string{"manage"}, time.Time{})
 	check(t, err)
@@ -73,6 +89,10 @@ func TestAKeyThatCannotReadMakesNoPublicPolicy(t *testing.T) {
 }
 
 func TestANodeThatMayHaveMissedARevocationServesNothingPrivate(t *testing.T) {
+	virtual.Test(t, testANodeThatMayHaveMissedARevocationServesNothingPrivate)
+}
+
+func testANodeThatMayHaveMissedARevocationServesNothingPrivate(t *testing.T) {
 	n := newNetwork(t)
 	stolen, key, err := n.client().NewToken(t.Context(), "stolen", []string{"read"}, time.Time{})
 	check(t, err)
@@ -88,6 +108,10 @@ func TestANodeThatMayHaveMissedARevocationServesNothingPrivate(t *testing.T) {
 }
 
 func TestARevokedKeyReadsNothingAtANodeThatWasLevelAMomentBefore(t *testing.T) {
+	virtual.Test(t, testARevokedKeyReadsNothingAtANodeThatWasLevelAMomentBefore)
+}
+
+func testARevokedKeyReadsNothingAtANodeThatWasLevelAMomentBefore(t *testing.T) {
 	n := newNetwork(t)
 	id := n.ask("k")
 	n.runUntil(id, certificate.Final)
@@ -114,6 +138,10 @@ func (b timed) Sync(ctx context.Context) error {
 }
 
 func TestNoPartOfAWaitOutlastsItsTimeout(t *testing.T) {
+	virtual.Test(t, testNoPartOfAWaitOutlastsItsTimeout)
+}
+
+func testNoPartOfAWaitOutlastsItsTimeout(t *testing.T) {
 	n := newNetwork(t)
 	id := n.ask("k")
 	n.runUntil(id, certificate.Accepted)
@@ -127,6 +155,10 @@ func TestNoPartOfAWaitOutlastsItsTimeout(t *testing.T) {
 }
 
 func TestTheWordsOfARefusedRequestAreOnNoDisk(t *testing.T) {
+	virtual.Test(t, testTheWordsOfARefusedRequestAreOnNoDisk)
+}
+
+func testTheWordsOfARefusedRequestAreOnNoDisk(t *testing.T) {
 	n := newNetwork(t)
 	_, early := n.client().Appeal(t.Context(), n.ask("k"), "a", "The cook was ashore.")
 	_, invalid := n.client().Ask(t.Context(), "kessa", "bad", []byte(`{"colour":"red"}`), client.WithStatement("Our cook fell ill."))
@@ -159,6 +191,10 @@ func (b heldHistory) HistoryOf(app string, after uint64, limit int) ([]api.Ended
 }
 
 func TestOneApplicationsStreamsTakeOnlyTheirShareOfANode(t *testing.T) {
+	virtual.Test(t, testOneApplicationsStreamsTakeOnlyTheirShareOfANode)
+}
+
+func testOneApplicationsStreamsTakeOnlyTheirShareOfANode(t *testing.T) {
 	const streams = 100
 	n := newNetwork(t)
 	rival := n.enrol("rival")

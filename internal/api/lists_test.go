@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -45,6 +46,10 @@ func (b *busyNode) Before(owner string, seq uint64, visit func(uint64, *record.R
 }
 
 func TestTotalsCountAPayoutOnce(t *testing.T) {
+	virtual.Test(t, testTotalsCountAPayoutOnce)
+}
+
+func testTotalsCountAPayoutOnce(t *testing.T) {
 	for _, target := range []string{"/v1/questions/totals", "/v1/questions?format=csv"} {
 		n := newNetwork(t)
 		n.patientContract("slow")
@@ -70,6 +75,10 @@ func TestTotalsCountAPayoutOnce(t *testing.T) {
 }
 
 func TestAListOfResultsLeavesNoneOut(t *testing.T) {
+	virtual.Test(t, testAListOfResultsLeavesNoneOut)
+}
+
+func testAListOfResultsLeavesNoneOut(t *testing.T) {
 	n := newNetwork(t)
 	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "rich", Params: []byte(strings.Replace(kessa, "150", "9000", 1)), Cover: always}))
 	decide := func(key string) {
@@ -105,6 +114,10 @@ func TestAListOfResultsLeavesNoneOut(t *testing.T) {
 }
 
 func TestAListHasAQuestionThatComesOffTheShelf(t *testing.T) {
+	virtual.Test(t, testAListHasAQuestionThatComesOffTheShelf)
+}
+
+func testAListHasAQuestionThatComesOffTheShelf(t *testing.T) {
 	n := newNetwork(t)
 	n.patientContract("slow")
 	id := n.fill("slow", 1, "{}", "")
@@ -124,7 +137,7 @@ func TestAListHasAQuestionThatComesOffTheShelf(t *testing.T) {
 }
 
 func TestNoReadShowsAStatusGoingBackward(t *testing.T) {
-	t.Run("search, at another node", func(t *testing.T) {
+	virtual.Run(t, "search, at another node", func(t *testing.T) {
 		n := newNetwork(t)
 		id := n.ask("claim")
 		n.set(1, func(node *node) { node.lags = true })
@@ -134,7 +147,7 @@ func TestNoReadShowsAStatusGoingBackward(t *testing.T) {
 			t.Error("after final, a search shows the question as pending")
 		}
 	})
-	t.Run("the overview, at the same node", func(t *testing.T) {
+	virtual.Run(t, "the overview, at the same node", func(t *testing.T) {
 		n := newNetwork(t)
 		id := n.ask("claim")
 		n.runUntil(id, certificate.Accepted)
@@ -149,7 +162,10 @@ func TestNoReadShowsAStatusGoingBackward(t *testing.T) {
 
 // Totals give a cursor once they have taken ten seconds.
 func TestTotalsThatGoOnByACursorCountAPayoutOnce(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testTotalsThatGoOnByACursorCountAPayoutOnce)
+}
+
+func testTotalsThatGoOnByACursorCountAPayoutOnce(t *testing.T) {
 	n := newNetwork(t)
 	n.patientContract("slow")
 	n.runUntil(n.fill("slow", 5001, "{}", ""), certificate.Accepted)
@@ -172,6 +188,10 @@ func TestTotalsThatGoOnByACursorCountAPayoutOnce(t *testing.T) {
 }
 
 func TestAHolderCanListTheClaimsThatOthersFiledOnItsPolicies(t *testing.T) {
+	virtual.Test(t, testAHolderCanListTheClaimsThatOthersFiledOnItsPolicies)
+}
+
+func testAHolderCanListTheClaimsThatOthersFiledOnItsPolicies(t *testing.T) {
 	n := newNetwork(t)
 	holder, holders := client.NewHolder()
 	c, ctx := n.client(), t.Context()

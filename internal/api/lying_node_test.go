@@ -17,6 +17,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/api/keeper"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -41,6 +42,10 @@ func (n *network) serveAlone(self record.Validator, rules keeper.Rules) (at int)
 }
 
 func TestAnAcknowledgedStatementIsKept(t *testing.T) {
+	virtual.Test(t, testAnAcknowledgedStatementIsKept)
+}
+
+func testAnAcknowledgedStatementIsKept(t *testing.T) {
 	n, liar := withCarelessCarrier(t)
 	for name, first := range map[string]int{"control": 0, "through-the-liar": liar} {
 		q, err := n.client().From(first).Ask(t.Context(), "kessa", name, nil, client.WithStatement("We lay at anchor."))
@@ -53,6 +58,10 @@ func TestAnAcknowledgedStatementIsKept(t *testing.T) {
 
 // A caller that asks one node, as with curl, has only its word that the text was kept.
 func TestAStatementThatALoneLiarLostIsShownAsUnreachableAndCanBeSentAgain(t *testing.T) {
+	virtual.Test(t, testAStatementThatALoneLiarLostIsShownAsUnreachableAndCanBeSentAgain)
+}
+
+func testAStatementThatALoneLiarLostIsShownAsUnreachableAndCanBeSentAgain(t *testing.T) {
 	n, liar := withCarelessCarrier(t)
 	honest := n.urls[:liar]
 	n.urls = n.urls[liar:]
@@ -71,6 +80,10 @@ func TestAStatementThatALoneLiarLostIsShownAsUnreachableAndCanBeSentAgain(t *tes
 }
 
 func TestAStatementOutlastsKeepersWhoAllLie(t *testing.T) {
+	virtual.Test(t, testAStatementOutlastsKeepersWhoAllLie)
+}
+
+func testAStatementOutlastsKeepersWhoAllLie(t *testing.T) {
 	n := newNetwork(t)
 	check(t, n.client().SetKeepers(t.Context(), 1, 2))
 	rules, quiet := api.Rules(n.config.Network, n.nodes[0]), slog.New(slog.DiscardHandler)
@@ -107,6 +120,10 @@ func TestAStatementOutlastsKeepersWhoAllLie(t *testing.T) {
 
 // The only keeper is out of reach for a moment, so the reader's node asks the others.
 func TestAValidatorThatIsAskedInASearchCannotReadTheStatement(t *testing.T) {
+	virtual.Test(t, testAValidatorThatIsAskedInASearchCannotReadTheStatement)
+}
+
+func testAValidatorThatIsAskedInASearchCannotReadTheStatement(t *testing.T) {
 	const words = "We lay at anchor."
 	n := newNetwork(t)
 	check(t, n.client().SetKeepers(t.Context(), 0))
@@ -143,6 +160,10 @@ func TestAValidatorThatIsAskedInASearchCannotReadTheStatement(t *testing.T) {
 
 // No honest node carries such a question, but the hall takes it, and a stream can leave no result out.
 func TestBlankArgumentsCannotStopTheOwnersStream(t *testing.T) {
+	virtual.Test(t, testBlankArgumentsCannotStopTheOwnersStream)
+}
+
+func testBlankArgumentsCannotStopTheOwnersStream(t *testing.T) {
 	for _, args := range []string{"", " \n", "null"} {
 		n := newNetwork(t)
 		blank := &record.Request{Kind: record.Ask, App: "acme", Key: "k", Subject: "kessa", Body: []byte(args)}
@@ -163,6 +184,10 @@ func TestBlankArgumentsCannotStopTheOwnersStream(t *testing.T) {
 }
 
 func TestALiarCannotForgeAStatement(t *testing.T) {
+	virtual.Test(t, testALiarCannotForgeAStatement)
+}
+
+func testALiarCannotForgeAStatement(t *testing.T) {
 	n := newNetwork(t)
 	q, err := n.client().Ask(t.Context(), "kessa", "k", nil, client.WithStatement("We lay at anchor."))
 	check(t, err)
@@ -185,6 +210,10 @@ func TestALiarCannotForgeAStatement(t *testing.T) {
 }
 
 func TestACallAboutAWebhookIsNoGoodAtAnotherNode(t *testing.T) {
+	virtual.Test(t, testACallAboutAWebhookIsNoGoodAtAnotherNode)
+}
+
+func testACallAboutAWebhookIsNoGoodAtAnotherNode(t *testing.T) {
 	n := newNetwork(t)
 	honest := n.withWebhooks(1)
 	// It gives the other's number and serial as its own, and passes on what is then signed.

@@ -21,6 +21,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // liveMB is the memory that no collection can free.
@@ -194,6 +195,10 @@ func (e endless) Read([]byte) (int, error) {
 }
 
 func TestStrangersCannotTakeEverySlot(t *testing.T) {
+	virtual.Test(t, testStrangersCannotTakeEverySlot)
+}
+
+func testStrangersCannotTakeEverySlot(t *testing.T) {
 	n := newNetwork(t)
 	node := api.New(n.nodes[0].config, n.nodes[0])
 	var stalled sync.WaitGroup
@@ -213,6 +218,10 @@ func TestStrangersCannotTakeEverySlot(t *testing.T) {
 }
 
 func TestStrangersCannotTakeEveryTurnForABatch(t *testing.T) {
+	virtual.Test(t, testStrangersCannotTakeEveryTurnForABatch)
+}
+
+func testStrangersCannotTakeEveryTurnForABatch(t *testing.T) {
 	n := newNetwork(t)
 	node := api.New(n.nodes[0].config, n.nodes[0])
 	var stalled sync.WaitGroup

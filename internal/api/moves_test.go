@@ -9,10 +9,15 @@ import (
 	"testing"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 func TestAChangeOfManyPoliciesIsCheckedAndMadeInPages(t *testing.T) {
+	virtual.Test(t, testAChangeOfManyPoliciesIsCheckedAndMadeInPages)
+}
+
+func testAChangeOfManyPoliciesIsCheckedAndMadeInPages(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx := n.client(), t.Context()
 	policies := make([]client.Policy, 1200)
@@ -42,6 +47,10 @@ func TestAChangeOfManyPoliciesIsCheckedAndMadeInPages(t *testing.T) {
 }
 
 func TestAHolderConsentsToAMove(t *testing.T) {
+	virtual.Test(t, testAHolderConsentsToAMove)
+}
+
+func testAHolderConsentsToAMove(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx := n.client(), t.Context()
 	public, secret, err := ed25519.GenerateKey(nil)

@@ -9,10 +9,15 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // There are more than are read at once. Some have positions, some are parked without, and one is in memory.
 func TestListsOfManyShelvedQuestionsAreTheSameAtAnyPageSize(t *testing.T) {
+	virtual.Test(t, testListsOfManyShelvedQuestionsAreTheSameAtAnyPageSize)
+}
+
+func testListsOfManyShelvedQuestionsAreTheSameAtAnyPageSize(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx := n.client(), t.Context()
 	_, err := c.Publish(ctx, []byte(strings.Replace(string(template), "name: port_closure", "name: patient\nappeal_window: 2h", 1)))

@@ -6,9 +6,14 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestAReceiptBindsItsOwner(t *testing.T) {
+	virtual.Test(t, testAReceiptBindsItsOwner)
+}
+
+func testAReceiptBindsItsOwner(t *testing.T) {
 	n := newNetwork(t)
 	verifier, err := client.NewVerifier(n.config.Network.String(), n.group.Key.String())
 	check(t, err)
@@ -29,6 +34,10 @@ func TestAReceiptBindsItsOwner(t *testing.T) {
 }
 
 func TestAnAppealsReceiptBindsItsOwner(t *testing.T) {
+	virtual.Test(t, testAnAppealsReceiptBindsItsOwner)
+}
+
+func testAnAppealsReceiptBindsItsOwner(t *testing.T) {
 	n := newNetwork(t)
 	verifier, err := client.NewVerifier(n.config.Network.String(), n.group.Key.String())
 	check(t, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -37,7 +38,7 @@ func TestAPausedNodeDoesNotSignABearersRefusedWriteAfresh(t *testing.T) {
 			return line
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			n := newNetwork(t)
 			n.set(1, func(node *node) { node.lags = true })
 			line := refuse(n)
@@ -64,6 +65,10 @@ func (h hooked) Submit(ctx context.Context, r *record.Request) (seal.Proof, *acc
 
 // Each node reads its copy before it has heard of a refusal. Node 1 is cut off once its own is refused, and node 0 then tells the bearer "no".
 func TestNoNodeSignsAnewWhatAnotherRefusesToABearer(t *testing.T) {
+	virtual.Test(t, testNoNodeSignsAnewWhatAnotherRefusesToABearer)
+}
+
+func testNoNodeSignsAnewWhatAnotherRefusesToABearer(t *testing.T) {
 	const args = `{"args":{}}`
 	n := newNetwork(t)
 	n.reachCap()
@@ -84,6 +89,10 @@ func TestNoNodeSignsAnewWhatAnotherRefusesToABearer(t *testing.T) {
 
 // Node 1 has missed the note of a first try, which nobody was told of. A second try was signed past that note, and a liar has it.
 func TestANodeThatIsBehindTellsABearerNoOldRefusal(t *testing.T) {
+	virtual.Test(t, testANodeThatIsBehindTellsABearerNoOldRefusal)
+}
+
+func testANodeThatIsBehindTellsABearerNoOldRefusal(t *testing.T) {
 	const args = `{"args":{}}`
 	n := newNetwork(t)
 	n.reachCap()

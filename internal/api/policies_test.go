@@ -10,9 +10,14 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/examples"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestAPolicyIsAmendedRenewedAndCancelledAndItsHistoryIsReadable(t *testing.T) {
+	virtual.Test(t, testAPolicyIsAmendedRenewedAndCancelledAndItsHistoryIsReadable)
+}
+
+func testAPolicyIsAmendedRenewedAndCancelledAndItsHistoryIsReadable(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx := n.client(), t.Context()
 	year := func(y int) time.Time { return time.Date(y, 1, 1, 0, 0, 0, 0, time.UTC) }
@@ -44,6 +49,10 @@ func TestAPolicyIsAmendedRenewedAndCancelledAndItsHistoryIsReadable(t *testing.T
 }
 
 func TestASweepAsksEveryPolicyOnASubject(t *testing.T) {
+	virtual.Test(t, testASweepAsksEveryPolicyOnASubject)
+}
+
+func testASweepAsksEveryPolicyOnASubject(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx := n.client(), t.Context()
 	check(t, c.Create(ctx, "port_closure", client.Policy{ID: "twin", Params: []byte(kessa)}))
@@ -59,6 +68,10 @@ func TestASweepAsksEveryPolicyOnASubject(t *testing.T) {
 }
 
 func TestTheLongestKeyOfASweepsQuestionCanBeLookedUp(t *testing.T) {
+	virtual.Test(t, testTheLongestKeyOfASweepsQuestionCanBeLookedUp)
+}
+
+func testTheLongestKeyOfASweepsQuestionCanBeLookedUp(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx, id, key := n.client(), t.Context(), strings.Repeat("p", 100), strings.Repeat("k", 128)
 	check(t, c.Create(ctx, "port_closure", client.Policy{ID: id, Params: []byte(kessa)}))
@@ -69,6 +82,10 @@ func TestTheLongestKeyOfASweepsQuestionCanBeLookedUp(t *testing.T) {
 }
 
 func TestAWatchIsShownToItsOwnerAndOnItsPolicy(t *testing.T) {
+	virtual.Test(t, testAWatchIsShownToItsOwnerAndOnItsPolicy)
+}
+
+func testAWatchIsShownToItsOwnerAndOnItsPolicy(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx := n.client(), t.Context()
 	_, err := c.Publish(ctx, bytes.Replace(examples.Source("port_closure"), []byte("name: port_closure"), []byte("name: once"), 1))

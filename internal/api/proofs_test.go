@@ -18,6 +18,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -94,6 +95,10 @@ func (c *crowd) mustCatchTheLiar(t *testing.T, lie string) {
 }
 
 func TestOneNodeOfManyProvesAnOpenQuestion(t *testing.T) {
+	virtual.Test(t, testOneNodeOfManyProvesAnOpenQuestion)
+}
+
+func testOneNodeOfManyProvesAnOpenQuestion(t *testing.T) {
 	n := newNetwork(t)
 	c, id := n.crowd(), n.ask("k")
 	read := func(when string, want client.Status) {
@@ -124,6 +129,10 @@ func TestOneNodeOfManyProvesAnOpenQuestion(t *testing.T) {
 }
 
 func TestNoFieldOfAProvedOpenQuestionCanBeFalsified(t *testing.T) {
+	virtual.Test(t, testNoFieldOfAProvedOpenQuestionCanBeFalsified)
+}
+
+func testNoFieldOfAProvedOpenQuestionCanBeFalsified(t *testing.T) {
 	n := newNetwork(t)
 	n.patientContract("long")
 	c, id := n.crowd(), n.fill("long", 1, "{}", "")
@@ -159,6 +168,10 @@ func TestNoFieldOfAProvedOpenQuestionCanBeFalsified(t *testing.T) {
 }
 
 func TestALiarCannotPassOffAnOldProofAsNews(t *testing.T) {
+	virtual.Test(t, testALiarCannotPassOffAnOldProofAsNews)
+}
+
+func testALiarCannotPassOffAnOldProofAsNews(t *testing.T) {
 	n := newNetwork(t)
 	n.patientContract("long")
 	c, id := n.crowd(), client.QuestionID("acme", "long-0")
@@ -202,6 +215,10 @@ func TestALiarCannotPassOffAnOldProofAsNews(t *testing.T) {
 }
 
 func TestOneNodeOfManyProvesARefusal(t *testing.T) {
+	virtual.Test(t, testOneNodeOfManyProvesARefusal)
+}
+
+func testOneNodeOfManyProvesARefusal(t *testing.T) {
 	n := newNetwork(t)
 	c, id := n.crowd(), n.ask("k")
 	refused := func(code client.Code, err error) *client.Problem {
@@ -239,6 +256,10 @@ func TestOneNodeOfManyProvesARefusal(t *testing.T) {
 
 // The hall refuses any copy of an appeal once its question has ended. A liar could carry one just to have that proved.
 func TestNoSealSaysThatAnAppealWhichWasTakenIsRefused(t *testing.T) {
+	virtual.Test(t, testNoSealSaysThatAnAppealWhichWasTakenIsRefused)
+}
+
+func testNoSealSaysThatAnAppealWhichWasTakenIsRefused(t *testing.T) {
 	n := newNetwork(t)
 	id := n.ask("k")
 	n.runUntil(id, certificate.Accepted)
@@ -256,6 +277,10 @@ func TestNoSealSaysThatAnAppealWhichWasTakenIsRefused(t *testing.T) {
 }
 
 func TestAStatementGoesToThirteenNodesAndOnTheLogOnce(t *testing.T) {
+	virtual.Test(t, testAStatementGoesToThirteenNodesAndOnTheLogOnce)
+}
+
+func testAStatementGoesToThirteenNodesAndOnTheLogOnce(t *testing.T) {
 	c := newNetwork(t).crowd()
 	_, err := c.Ask(t.Context(), "kessa", "k", nil, client.WithStatement("We lay at anchor."))
 	if seen := c.exchanges(); err != nil || len(seen) != 13 || c.carried.Load() != 1 {

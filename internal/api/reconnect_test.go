@@ -10,6 +10,10 @@ import (
 )
 
 func TestAnEventSourceIsToldWhenToComeBack(t *testing.T) {
+	virtual.Test(t, testAnEventSourceIsToldWhenToComeBack)
+}
+
+func testAnEventSourceIsToldWhenToComeBack(t *testing.T) {
 	n := newNetwork(t)
 	n.set(0, func(node *node) { node.replaying = true })
 	for _, c := range []struct {

@@ -53,7 +53,7 @@ func (n *network) eavesdropper() (at int, sendAgain func() int) {
 }
 
 func TestARefusedRequestStaysRefused(t *testing.T) {
-	t.Run("a revoked key comes back", func(t *testing.T) {
+	virtual.Run(t, "a revoked key comes back", func(t *testing.T) {
 		n := newNetwork(t)
 		liar, sendAgain := n.eavesdropper()
 		token, key, err := n.client().NewToken(t.Context(), "desk", client.AllScopes(), time.Time{})
@@ -67,7 +67,7 @@ func TestARefusedRequestStaysRefused(t *testing.T) {
 		sendAgain()
 		n.expect(0, "GET /v1/account", "", 401, "bad_credentials", bearer(token))
 	})
-	t.Run("a claim is paid twice", func(t *testing.T) {
+	virtual.Run(t, "a claim is paid twice", func(t *testing.T) {
 		n := newNetwork(t)
 		liar, sendAgain := n.eavesdropper()
 		if _, err := n.client().From(liar).Ask(t.Context(), "later", "claim-1", nil); client.StatusCode(err) != 404 {
@@ -84,6 +84,10 @@ func TestARefusedRequestStaysRefused(t *testing.T) {
 }
 
 func TestAWriteIsSignedForAShortTime(t *testing.T) {
+	virtual.Test(t, testAWriteIsSignedForAShortTime)
+}
+
+func testAWriteIsSignedForAShortTime(t *testing.T) {
 	n := newNetwork(t)
 	for until, status := range map[time.Time]int{
 		time.Now().Add(record.SignatureLife): 202, time.Now().Add(-time.Second): 503, time.Now().Add(time.Hour): 503, time.UnixMilli(0): 503,
@@ -99,6 +103,10 @@ func TestAWriteIsSignedForAShortTime(t *testing.T) {
 
 // A holder has no account of its own, and its appeals are the ones that a payer's friend would spend.
 func TestAHoldersRefusedAppealStaysRefused(t *testing.T) {
+	virtual.Test(t, testAHoldersRefusedAppealStaysRefused)
+}
+
+func testAHoldersRefusedAppealStaysRefused(t *testing.T) {
 	n := newNetwork(t)
 	public, holder := client.NewHolder()
 	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "held", Params: []byte(kessa), Cover: always, Holder: public}))
@@ -117,6 +125,10 @@ func TestAHoldersRefusedAppealStaysRefused(t *testing.T) {
 }
 
 func TestAnAppealSentAgainUnderAnotherTokenIsTheSameAppeal(t *testing.T) {
+	virtual.Test(t, testAnAppealSentAgainUnderAnotherTokenIsTheSameAppeal)
+}
+
+func testAnAppealSentAgainUnderAnotherTokenIsTheSameAppeal(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx, id := n.client(), t.Context(), n.ask("k")
 	rotated, _, err := c.NewToken(ctx, "second", client.AllScopes(), time.Time{})
@@ -137,6 +149,10 @@ func TestAnAppealSentAgainUnderAnotherTokenIsTheSameAppeal(t *testing.T) {
 }
 
 func TestAnAppealIsAcknowledgedAgainAfterTheVotesAreDropped(t *testing.T) {
+	virtual.Test(t, testAnAppealIsAcknowledgedAgainAfterTheVotesAreDropped)
+}
+
+func testAnAppealIsAcknowledgedAgainAfterTheVotesAreDropped(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx, id := n.client(), t.Context(), n.ask("k")
 	n.runUntil(id, certificate.Accepted)
@@ -158,6 +174,10 @@ func TestAnAppealIsAcknowledgedAgainAfterTheVotesAreDropped(t *testing.T) {
 }
 
 func TestAReceiptSaysHowItsQuestionStands(t *testing.T) {
+	virtual.Test(t, testAReceiptSaysHowItsQuestionStands)
+}
+
+func testAReceiptSaysHowItsQuestionStands(t *testing.T) {
 	n := newNetwork(t)
 	for _, status := range []certificate.Status{certificate.Pending, certificate.Accepted, certificate.Final} {
 		n.runUntil(n.ask("k"), status)
@@ -174,10 +194,18 @@ func TestAReceiptSaysHowItsQuestionStands(t *testing.T) {
 
 // Otherwise the row could never be sent again alone.
 func TestARowsKeyIsOneThatAHeaderCouldCarry(t *testing.T) {
+	virtual.Test(t, testARowsKeyIsOneThatAHeaderCouldCarry)
+}
+
+func testARowsKeyIsOneThatAHeaderCouldCarry(t *testing.T) {
 	newNetwork(t).expect(0, "POST /v1/questions", `{"questions":[{"contract":"kessa","key":"a\nb","args":{}}]}`, 200, "row 1: key: send printable ASCII")
 }
 
 func TestOnlyTheSameWordsAreGivenTheirFirstSalt(t *testing.T) {
+	virtual.Test(t, testOnlyTheSameWordsAreGivenTheirFirstSalt)
+}
+
+func testOnlyTheSameWordsAreGivenTheirFirstSalt(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx := n.client(), t.Context()
 	second, _, err := c.NewToken(ctx, "second", []string{"ask", "appeal"}, time.Time{})
@@ -207,6 +235,10 @@ func TestOnlyTheSameWordsAreGivenTheirFirstSalt(t *testing.T) {
 }
 
 func TestTheSameBodyIsTheSameQuestionUnderAnyToken(t *testing.T) {
+	virtual.Test(t, testTheSameBodyIsTheSameQuestionUnderAnyToken)
+}
+
+func testTheSameBodyIsTheSameQuestionUnderAnyToken(t *testing.T) {
 	n := newNetwork(t)
 	var desks []*client.Client
 	for _, name := range []string{"desk-1", "desk-2"} {
@@ -223,6 +255,10 @@ func TestTheSameBodyIsTheSameQuestionUnderAnyToken(t *testing.T) {
 
 // A question's id follows from its key, so an appeal can be sent before its question has been taken.
 func TestAnAppealOfNoQuestionStaysRefused(t *testing.T) {
+	virtual.Test(t, testAnAppealOfNoQuestionStaysRefused)
+}
+
+func testAnAppealOfNoQuestionStaysRefused(t *testing.T) {
 	n := newNetwork(t)
 	liar, sendAgain := n.eavesdropper()
 	if _, err := n.client().From(liar).Appeal(t.Context(), client.QuestionID("acme", "k"), "early", ""); client.StatusCode(err) != 404 {
@@ -236,6 +272,10 @@ func TestAnAppealOfNoQuestionStaysRefused(t *testing.T) {
 
 // An erasure signs its contract, which a node cannot learn from a question that has not been asked.
 func TestAnErasureOfNoQuestionStaysRefused(t *testing.T) {
+	virtual.Test(t, testAnErasureOfNoQuestionStaysRefused)
+}
+
+func testAnErasureOfNoQuestionStaysRefused(t *testing.T) {
 	n := newNetwork(t)
 	liar, sendAgain := n.eavesdropper()
 	if err := n.client().From(liar).Erase(t.Context(), "kessa", client.QuestionID("acme", "k")); client.StatusCode(err) != 404 {
@@ -249,6 +289,10 @@ func TestAnErasureOfNoQuestionStaysRefused(t *testing.T) {
 
 // A liar keeps an appeal, and its sender hears nothing. Another is heard, and the liar then carries the first.
 func TestAnAppealIsOnlyOfTheAnswerThatStood(t *testing.T) {
+	virtual.Test(t, testAnAppealIsOnlyOfTheAnswerThatStood)
+}
+
+func testAnAppealIsOnlyOfTheAnswerThatStood(t *testing.T) {
 	n := newNetwork(t)
 	id := n.ask("k")
 	n.runUntil(id, certificate.Accepted)
@@ -268,6 +312,10 @@ func TestAnAppealIsOnlyOfTheAnswerThatStood(t *testing.T) {
 
 // One key is used on two machines, and the second's clock is slow.
 func TestAnAppealWithAnOlderSignatureIsTakenIfTheAnswerIsTheSame(t *testing.T) {
+	virtual.Test(t, testAnAppealWithAnOlderSignatureIsTakenIfTheAnswerIsTheSame)
+}
+
+func testAnAppealWithAnOlderSignatureIsTakenIfTheAnswerIsTheSame(t *testing.T) {
 	n := newNetwork(t)
 	n.says = strings.Replace(answer, "53", "31", 1)
 	id := n.ask("k")
@@ -284,6 +332,10 @@ func TestAnAppealWithAnOlderSignatureIsTakenIfTheAnswerIsTheSame(t *testing.T) {
 
 // The withheld appeal's sender sends nothing more, so only its signature shows which answer it was meant for.
 func TestAnAppealIsNotOfAnAnswerThatAnotherPartyWon(t *testing.T) {
+	virtual.Test(t, testAnAppealIsNotOfAnAnswerThatAnotherPartyWon)
+}
+
+func testAnAppealIsNotOfAnAnswerThatAnotherPartyWon(t *testing.T) {
 	n := newNetwork(t)
 	public, holder := client.NewHolder()
 	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "held", Params: []byte(kessa), Cover: always, Holder: public}))
@@ -306,6 +358,10 @@ func TestAnAppealIsNotOfAnAnswerThatAnotherPartyWon(t *testing.T) {
 }
 
 func TestAnAppealIsOfTheAnswerThatItNames(t *testing.T) {
+	virtual.Test(t, testAnAppealIsOfTheAnswerThatItNames)
+}
+
+func testAnAppealIsOfTheAnswerThatItNames(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx, id := n.client(), t.Context(), n.ask("k")
 	appeals := "POST /v1/questions/" + id + "/appeals"
@@ -329,6 +385,10 @@ func TestAnAppealIsOfTheAnswerThatItNames(t *testing.T) {
 }
 
 func TestAHoldersAppealOfNoQuestionStaysRefused(t *testing.T) {
+	virtual.Test(t, testAHoldersAppealOfNoQuestionStaysRefused)
+}
+
+func testAHoldersAppealOfNoQuestionStaysRefused(t *testing.T) {
 	n := newNetwork(t)
 	public, holder := client.NewHolder()
 	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "held", Params: []byte(kessa), Cover: always, Holder: public}))
@@ -371,6 +431,10 @@ func (n *network) wantNeverTaken(path, body string, r record.Request, status int
 }
 
 func TestAQuestionThatTheSchemaRefusesIsNeverTaken(t *testing.T) {
+	virtual.Test(t, testAQuestionThatTheSchemaRefusesIsNeverTaken)
+}
+
+func testAQuestionThatTheSchemaRefusesIsNeverTaken(t *testing.T) {
 	n := newNetwork(t)
 	for key, args := range map[string]string{"claim 1": "{}", "schäden-1": "{}", "null": "null", "list": "[]", "none": "", "spaced": " {}x"} {
 		body, status := `{"args":`+args+`}`, http.StatusUnprocessableEntity
@@ -385,6 +449,10 @@ func TestAQuestionThatTheSchemaRefusesIsNeverTaken(t *testing.T) {
 }
 
 func TestACancellationThatTheSchemaRefusesIsNeverTaken(t *testing.T) {
+	virtual.Test(t, testACancellationThatTheSchemaRefusesIsNeverTaken)
+}
+
+func testACancellationThatTheSchemaRefusesIsNeverTaken(t *testing.T) {
 	n := newNetwork(t)
 	for _, body := range []string{`{"public":true}`, `{"params":{}}`, `{"version":-1}`, `{"x":1}`, `null`} {
 		cancel := record.Request{Kind: record.Cancel, Key: body, Subject: "kessa", Body: []byte(body)}
@@ -394,6 +462,10 @@ func TestACancellationThatTheSchemaRefusesIsNeverTaken(t *testing.T) {
 
 // The fault is in a part of the body that is not signed, which a liar would leave off. So the schema does not get to refuse it.
 func TestAPolicyThatTheSchemaRefusesIsNeverMade(t *testing.T) {
+	virtual.Test(t, testAPolicyThatTheSchemaRefusesIsNeverMade)
+}
+
+func testAPolicyThatTheSchemaRefusesIsNeverMade(t *testing.T) {
 	const path = "/v1/templates/port_closure/contracts"
 	n, policies := newNetwork(t), `[{"id":"p","params":`+kessa+`}]`
 	body := `{"contracts":` + policies + `,"x":1}`
@@ -404,6 +476,10 @@ func TestAPolicyThatTheSchemaRefusesIsNeverMade(t *testing.T) {
 }
 
 func TestWhatTheLogWouldTakeGetsNoFinalRefusal(t *testing.T) {
+	virtual.Test(t, testWhatTheLogWouldTakeGetsNoFinalRefusal)
+}
+
+func testWhatTheLogWouldTakeGetsNoFinalRefusal(t *testing.T) {
 	const path = "/v1/contracts/kessa/questions"
 	n := newNetwork(t)
 	long := record.Text{Salt: make([]byte, record.SaltSize), Words: strings.Repeat("x", 2049)}
@@ -437,6 +513,10 @@ func TestWhatTheLogWouldTakeGetsNoFinalRefusal(t *testing.T) {
 
 // Promise A32 is that nothing changes after any status from 400 to 422. Each envelope here is spoilt, and a liar has the true request.
 func TestAWriteThatGot400IsNeverTaken(t *testing.T) {
+	virtual.Test(t, testAWriteThatGot400IsNeverTaken)
+}
+
+func testAWriteThatGot400IsNeverTaken(t *testing.T) {
 	n := newNetwork(t)
 	const body = `{"args":{}}`
 	for key, spoilt := range map[string]struct{ line, body, header string }{
@@ -465,6 +545,10 @@ func TestAWriteThatGot400IsNeverTaken(t *testing.T) {
 
 // A liar carries the write while its key is live, which is between the two replies.
 func TestAWriteUnderAKeyThatIsNotLiveGetsNoRefusal(t *testing.T) {
+	virtual.Test(t, testAWriteUnderAKeyThatIsNotLiveGetsNoRefusal)
+}
+
+func testAWriteUnderAKeyThatIsNotLiveGetsNoRefusal(t *testing.T) {
 	n := newNetwork(t)
 	public, secret, _ := ed25519.GenerateKey(nil)
 	desk := client.Key{PublicKey: hex.EncodeToString(public), Scopes: []string{"ask"}}
@@ -480,11 +564,19 @@ func TestAWriteUnderAKeyThatIsNotLiveGetsNoRefusal(t *testing.T) {
 }
 
 func TestAWriteThatGot413IsNeverTaken(t *testing.T) {
+	virtual.Test(t, testAWriteThatGot413IsNeverTaken)
+}
+
+func testAWriteThatGot413IsNeverTaken(t *testing.T) {
 	n, long := newNetwork(t), `{"incident":"`+strings.Repeat("x", record.MaxArgs)+`"}`
 	n.wantNeverTaken("/v1/contracts/kessa/questions", `{"args":`+long+`}`, record.Request{Kind: record.Ask, Key: "k", Subject: "kessa", Body: []byte(long)}, http.StatusRequestEntityTooLarge)
 }
 
 func TestAWriteWithNoSignatureGets401(t *testing.T) {
+	virtual.Test(t, testAWriteWithNoSignatureGets401)
+}
+
+func testAWriteWithNoSignatureGets401(t *testing.T) {
 	n, nobody := newNetwork(t), []string{"Authorization: ", "Tallyhall-App: nobody"}
 	n.expect(0, ask, `{"args":{}}`, http.StatusUnauthorized, "bad_credentials", append(nobody, "Tallyhall-Signature: none")...)
 	n.expect(0, "POST /v1/questions", `{"questions":[{"signature":"none"}]}`, http.StatusUnauthorized, "bad_credentials", nobody...)
@@ -499,6 +591,10 @@ func (crowded) Submit(context.Context, *record.Request) (seal.Proof, *accounts.R
 
 // The node signed it, but has put it on the log, from where anyone could carry it again once an answer stands.
 func TestABearersWriteThatWasCarriedIsRefusedOnlyForGood(t *testing.T) {
+	virtual.Test(t, testABearersWriteThatWasCarriedIsRefusedOnlyForGood)
+}
+
+func testABearersWriteThatWasCarriedIsRefusedOnlyForGood(t *testing.T) {
 	n := newNetwork(t)
 	appeal := "POST /v1/questions/" + n.ask("k") + "/appeals"
 	n.expect(n.serve(api.New(n.nodes[0].config, crowded{n.nodes[0]})), appeal, "{}", http.StatusServiceUnavailable, "could take another")
@@ -532,6 +628,10 @@ func (n *network) reachCap() {
 
 // After a 503 a bearer sends the same again, as it is told to. A liar has the signature that the first node made.
 func TestABearersRefusalHoldsForItsEarlierTry(t *testing.T) {
+	virtual.Test(t, testABearersRefusalHoldsForItsEarlierTry)
+}
+
+func testABearersRefusalHoldsForItsEarlierTry(t *testing.T) {
 	n := newNetwork(t)
 	first := unheard{n.nodes[0], make(chan record.Request, 1)}
 	n.expect(n.serve(api.New(first.config, first)), ask, `{"args":{}}`, http.StatusServiceUnavailable, "send the same request")
@@ -583,6 +683,10 @@ func (n *network) idle(d time.Duration) {
 
 // The first try was signed to outlast an old note. That note does not hold for it, though it says the same.
 func TestAnOldNoteDoesNotSpeakForABearersLaterTry(t *testing.T) {
+	virtual.Test(t, testAnOldNoteDoesNotSpeakForABearersLaterTry)
+}
+
+func testAnOldNoteDoesNotSpeakForABearersLaterTry(t *testing.T) {
 	n := newNetwork(t)
 	n.reachCap()
 	old := record.Request{Kind: record.Ask, App: "acme", Key: "k", Subject: "kessa", Body: []byte("{}"), Until: time.Now().Add(time.Hour).UnixMilli()}
@@ -604,6 +708,10 @@ func TestAnOldNoteDoesNotSpeakForABearersLaterTry(t *testing.T) {
 // What it signs by the last block that it has seen has expired, as after a long halt. It cannot tell
 // that from a pause in which another copy was refused, so only the sender can have it signed again.
 func TestANodeThatIsFarBehindTakesABearersWrite(t *testing.T) {
+	virtual.Test(t, testANodeThatIsFarBehindTakesABearersWrite)
+}
+
+func testANodeThatIsFarBehindTakesABearersWrite(t *testing.T) {
 	n := newNetwork(t)
 	n.set(1, func(node *node) { node.lags = true })
 	n.idle(record.SignatureLife + time.Second)
@@ -612,6 +720,10 @@ func TestANodeThatIsFarBehindTakesABearersWrite(t *testing.T) {
 }
 
 func TestAWeakOrRevokedTokenPutsNoRefusalOnTheLog(t *testing.T) {
+	virtual.Test(t, testAWeakOrRevokedTokenPutsNoRefusalOnTheLog)
+}
+
+func testAWeakOrRevokedTokenPutsNoRefusalOnTheLog(t *testing.T) {
 	n := newNetwork(t)
 	weak, _, err := n.client().NewToken(t.Context(), "weak", []string{"read"}, time.Time{})
 	check(t, err)
@@ -635,6 +747,10 @@ func TestAWeakOrRevokedTokenPutsNoRefusalOnTheLog(t *testing.T) {
 
 // A liar can try each application's name until the signatures hold.
 func TestASignedBatchThatNamesNoApplicationGetsNoRefusal(t *testing.T) {
+	virtual.Test(t, testASignedBatchThatNamesNoApplicationGetsNoRefusal)
+}
+
+func testASignedBatchThatNamesNoApplicationGetsNoRefusal(t *testing.T) {
 	n := newNetwork(t)
 	r := record.Request{Kind: record.Ask, Key: "k", Subject: "kessa", Body: []byte("{}")}
 	n.sign(&r, n.key)
@@ -646,6 +762,10 @@ func TestASignedBatchThatNamesNoApplicationGetsNoRefusal(t *testing.T) {
 }
 
 func TestAQuestionThatGot402IsTakenUnderItsKeyOnceTheCapIsRaised(t *testing.T) {
+	virtual.Test(t, testAQuestionThatGot402IsTakenUnderItsKeyOnceTheCapIsRaised)
+}
+
+func testAQuestionThatGot402IsTakenUnderItsKeyOnceTheCapIsRaised(t *testing.T) {
 	n := newNetwork(t)
 	n.reachCap()
 	if _, err := n.client().Ask(t.Context(), "kessa", "k", nil); client.ErrorCode(err) != client.CodeCapReached {
@@ -658,6 +778,10 @@ func TestAQuestionThatGot402IsTakenUnderItsKeyOnceTheCapIsRaised(t *testing.T) {
 
 // The appeal was too early at a node whose clock is an hour fast. A bearer cannot sign it again for itself.
 func TestAFastClockDoesNotKeepABearersAppealOut(t *testing.T) {
+	virtual.Test(t, testAFastClockDoesNotKeepABearersAppealOut)
+}
+
+func testAFastClockDoesNotKeepABearersAppealOut(t *testing.T) {
 	n := newNetwork(t)
 	id := n.ask("k")
 	early := record.Request{Kind: record.Appeal, App: "acme", Key: "a", Subject: id, Until: time.Now().Add(time.Hour).UnixMilli()}
@@ -671,6 +795,10 @@ func TestAFastClockDoesNotKeepABearersAppealOut(t *testing.T) {
 
 // Whoever signs by hand can spell a true signature wrongly, and a client can be given a wrong address. A liar would mend either.
 func TestAMisspeltSignatureOrBatchGetsNoRefusal(t *testing.T) {
+	virtual.Test(t, testAMisspeltSignatureOrBatchGetsNoRefusal)
+}
+
+func testAMisspeltSignatureOrBatchGetsNoRefusal(t *testing.T) {
 	n := newNetwork(t)
 	r := record.Request{Kind: record.Ask, Key: "k", Subject: "kessa", Body: []byte("{}")}
 	headers := append(n.sign(&r, n.key), "Authorization: ")
@@ -684,6 +812,10 @@ func TestAMisspeltSignatureOrBatchGetsNoRefusal(t *testing.T) {
 
 // Sending it again would not help, so an SDK must not wait for its deadline. Nor may it say that the write was refused for good.
 func TestAnSDKGivesUpOnAWriteThatCannotBeVerified(t *testing.T) {
+	virtual.Test(t, testAnSDKGivesUpOnAWriteThatCannotBeVerified)
+}
+
+func testAnSDKGivesUpOnAWriteThatCannotBeVerified(t *testing.T) {
 	_, unknown, _ := ed25519.GenerateKey(nil)
 	c := newNetwork(t).clientFor("acme", unknown)
 	_, alone := c.Ask(t.Context(), "kessa", "k", nil)
@@ -697,6 +829,10 @@ func TestAnSDKGivesUpOnAWriteThatCannotBeVerified(t *testing.T) {
 
 // If the first row is refused, its key is free, and a liar could carry the second.
 func TestOnlyTheBooksRefuseASignedRowForItsKey(t *testing.T) {
+	virtual.Test(t, testOnlyTheBooksRefuseASignedRowForItsKey)
+}
+
+func testOnlyTheBooksRefuseASignedRowForItsKey(t *testing.T) {
 	_, refused, err := newNetwork(t).client().AskAll(t.Context(), []client.Row{
 		{Contract: "none", Key: "free"}, {Contract: "kessa", Key: "free"}, {Contract: "kessa", Key: "taken"}, {Contract: "none", Key: "taken"},
 	})
@@ -706,6 +842,10 @@ func TestOnlyTheBooksRefuseASignedRowForItsKey(t *testing.T) {
 }
 
 func TestARowThatFitsNoRequestCostsTheOthersNothing(t *testing.T) {
+	virtual.Test(t, testARowThatFitsNoRequestCostsTheOthersNothing)
+}
+
+func testARowThatFitsNoRequestCostsTheOthersNothing(t *testing.T) {
 	huge := strings.Repeat("x", client.MaxBatchBytes)
 	object := func(name string) []byte { return fmt.Appendf(nil, `{%q:%q}`, name, huge) }
 	rows := []client.Row{
@@ -723,6 +863,10 @@ func TestARowThatFitsNoRequestCostsTheOthersNothing(t *testing.T) {
 
 // The log has only a text's hash, so it would take one of any length.
 func TestATextThatIsTooLongIsNeverSigned(t *testing.T) {
+	virtual.Test(t, testATextThatIsTooLongIsNeverSigned)
+}
+
+func testATextThatIsTooLongIsNeverSigned(t *testing.T) {
 	n := newNetwork(t)
 	sent := n.serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		t.Error("a node holds the signature of a request that will get 422")
@@ -738,6 +882,10 @@ func TestATextThatIsTooLongIsNeverSigned(t *testing.T) {
 
 // Only the salt could show that the words are the same, and an erasure must destroy it.
 func TestAClaimSentAgainAfterAnErasureIsNotAskedTwice(t *testing.T) {
+	virtual.Test(t, testAClaimSentAgainAfterAnErasureIsNotAskedTwice)
+}
+
+func testAClaimSentAgainAfterAnErasureIsNotAskedTwice(t *testing.T) {
 	n := newNetwork(t)
 	c, ctx := n.client(), t.Context()
 	second, _, err := c.NewToken(ctx, "second", []string{"ask"}, time.Time{})
@@ -758,6 +906,10 @@ func TestAClaimSentAgainAfterAnErasureIsNotAskedTwice(t *testing.T) {
 
 // If the replies differed, any of the application's tokens could find out what had been erased.
 func TestAnErasedStatementCannotBeGuessedUnderAnotherToken(t *testing.T) {
+	virtual.Test(t, testAnErasedStatementCannotBeGuessedUnderAnotherToken)
+}
+
+func testAnErasedStatementCannotBeGuessedUnderAnotherToken(t *testing.T) {
 	n := newNetwork(t)
 	second, _, err := n.client().NewToken(t.Context(), "second", []string{"ask"}, time.Time{})
 	check(t, err)
@@ -772,6 +924,10 @@ func TestAnErasedStatementCannotBeGuessedUnderAnotherToken(t *testing.T) {
 
 // Whoever did as the usual 409 says would ask the same claim twice.
 func TestAClaimWhoseStatementWasErasedIsNotToldToUseANewKey(t *testing.T) {
+	virtual.Test(t, testAClaimWhoseStatementWasErasedIsNotToldToUseANewKey)
+}
+
+func testAClaimWhoseStatementWasErasedIsNotToldToUseANewKey(t *testing.T) {
 	n := newNetwork(t)
 	second, _, err := n.client().NewToken(t.Context(), "second", []string{"ask"}, time.Time{})
 	check(t, err)
@@ -785,6 +941,10 @@ func TestAClaimWhoseStatementWasErasedIsNotToldToUseANewKey(t *testing.T) {
 
 // A relay keeps each change of a webhook. After every call it sends them all again, and it repeats every other one at once, passing on only the second reply.
 func TestALateCopyOfAChangeOfAWebhookUndoesNothing(t *testing.T) {
+	virtual.Test(t, testALateCopyOfAChangeOfAWebhookUndoesNothing)
+}
+
+func testALateCopyOfAChangeOfAWebhookUndoesNothing(t *testing.T) {
 	n := newNetwork(t)
 	node := n.proxy(n.urls[n.withWebhooks(1)])
 	var mu sync.Mutex
@@ -846,6 +1006,10 @@ func TestALateCopyOfAChangeOfAWebhookUndoesNothing(t *testing.T) {
 
 // The node makes a removal, but its reply is lost. Before the next copy comes, another client sets the webhook again.
 func TestAChangeOfAWebhookThatIsInDoubtIsNotMadeAfresh(t *testing.T) {
+	virtual.Test(t, testAChangeOfAWebhookThatIsInDoubtIsNotMadeAfresh)
+}
+
+func testAChangeOfAWebhookThatIsInDoubtIsNotMadeAfresh(t *testing.T) {
 	n := newNetwork(t)
 	direct := n.withWebhooks(1)
 	node, other := n.proxy(n.urls[direct]), n.client()
@@ -872,6 +1036,10 @@ func TestAChangeOfAWebhookThatIsInDoubtIsNotMadeAfresh(t *testing.T) {
 
 // Without one, whoever had seen it could have it made again.
 func TestASignedChangeOfAWebhookMustGiveTheSerial(t *testing.T) {
+	virtual.Test(t, testASignedChangeOfAWebhookMustGiveTheSerial)
+}
+
+func testASignedChangeOfAWebhookMustGiveTheSerial(t *testing.T) {
 	n := newNetwork(t)
 	at := n.withWebhooks(1)
 	signed := func(method, target, body string, status int, want string) {
@@ -900,6 +1068,10 @@ func TestASignedChangeOfAWebhookMustGiveTheSerial(t *testing.T) {
 }
 
 func TestAClientsOwnChangesOfWebhooksTakeTurns(t *testing.T) {
+	virtual.Test(t, testAClientsOwnChangesOfWebhooksTakeTurns)
+}
+
+func testAClientsOwnChangesOfWebhooksTakeTurns(t *testing.T) {
 	n := newNetwork(t)
 	at := n.withWebhooks(1)
 	c := n.client()
@@ -915,6 +1087,10 @@ func TestAClientsOwnChangesOfWebhooksTakeTurns(t *testing.T) {
 }
 
 func TestABundleSignsOnlyForTheRowsThatItLists(t *testing.T) {
+	virtual.Test(t, testABundleSignsOnlyForTheRowsThatItLists)
+}
+
+func testABundleSignsOnlyForTheRowsThatItLists(t *testing.T) {
 	n := newNetwork(t)
 	sent, digests := client.Bundle{Until: time.Now().Add(time.Minute).UnixMilli()}, []record.Digest(nil)
 	for _, key := range []string{"a", "b", "c"} {
@@ -942,6 +1118,10 @@ func TestABundleSignsOnlyForTheRowsThatItLists(t *testing.T) {
 
 // The validators' clocks were an hour ahead for a moment, and the log's date cannot go back.
 func TestASignedAppealIsTakenWhileTheLogsDateIsAhead(t *testing.T) {
+	virtual.Test(t, testASignedAppealIsTakenWhileTheLogsDateIsAhead)
+}
+
+func testASignedAppealIsTakenWhileTheLogsDateIsAhead(t *testing.T) {
 	n := newNetwork(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()

@@ -19,6 +19,7 @@ import (
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -230,7 +231,7 @@ func TestEveryRouteServesItsOwnCallersAndNoOthers(t *testing.T) {
 	for path, methods := range doc.Paths {
 		for method := range methods {
 			route := strings.ToUpper(method) + " " + path
-			t.Run(route, func(t *testing.T) {
+			virtual.Run(t, route, func(t *testing.T) {
 				s := shared
 				if _, listed := rights[route]; !listed {
 					t.Fatal("it has no row in rights")

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestServeSpeaksTLSAndStops(t *testing.T) {
@@ -64,6 +65,10 @@ func (c *timedCall) Read(p []byte) (int, error) {
 // At a body's end net/http lifts the deadline, and reads on to see whether the client leaves. If a deadline
 // that is set later passes, it cancels that request and every later one on the connection, which stays open.
 func TestNoReadDeadlineOutlastsABody(t *testing.T) {
+	virtual.Test(t, testNoReadDeadlineOutlastsABody)
+}
+
+func testNoReadDeadlineOutlastsABody(t *testing.T) {
 	n := newNetwork(t)
 	handler := api.New(n.nodes[0].config, n.nodes[0])
 	for _, c := range []struct {

@@ -14,9 +14,14 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestAnExportProvesEveryValueInIt(t *testing.T) {
+	virtual.Test(t, testAnExportProvesEveryValueInIt)
+}
+
+func testAnExportProvesEveryValueInIt(t *testing.T) {
 	n := newNetwork(t)
 	id := n.ask("k")
 	n.expect(0, "GET /v1/questions/"+id+"/export", "", 409, "still pending")
@@ -61,6 +66,10 @@ func TestAnExportProvesEveryValueInIt(t *testing.T) {
 
 // A majority that seals whatever it likes still cannot pass off a count that did not happen.
 func TestAnExportIsCountedAgainWhateverWasSealed(t *testing.T) {
+	virtual.Test(t, testAnExportIsCountedAgainWhateverWasSealed)
+}
+
+func testAnExportIsCountedAgainWhateverWasSealed(t *testing.T) {
 	for name, forge := range map[string]func(*certificate.Question){
 		"nothing": func(*certificate.Question) {},
 		"a chosen seat": func(q *certificate.Question) {
@@ -91,6 +100,10 @@ func TestAnExportIsCountedAgainWhateverWasSealed(t *testing.T) {
 }
 
 func TestTheOverviewCountsAndTimesQuestions(t *testing.T) {
+	virtual.Test(t, testTheOverviewCountsAndTimesQuestions)
+}
+
+func testTheOverviewCountsAndTimesQuestions(t *testing.T) {
 	n := newNetwork(t)
 	ended := n.ask("ended")
 	n.runUntil(ended, certificate.Final)
@@ -109,6 +122,10 @@ func TestTheOverviewCountsAndTimesQuestions(t *testing.T) {
 }
 
 func TestSearchFindsByIDKeyAndName(t *testing.T) {
+	virtual.Test(t, testSearchFindsByIDKeyAndName)
+}
+
+func testSearchFindsByIDKeyAndName(t *testing.T) {
 	n := newNetwork(t)
 	ended := n.ask("claim-1")
 	n.runUntil(ended, certificate.Final)
@@ -123,6 +140,10 @@ func TestSearchFindsByIDKeyAndName(t *testing.T) {
 
 // Searches and lists give the hall back every 2,000 contracts, and must lose none at the seams.
 func TestEveryContractIsFoundAmongThousands(t *testing.T) {
+	virtual.Test(t, testEveryContractIsFoundAmongThousands)
+}
+
+func testEveryContractIsFoundAmongThousands(t *testing.T) {
 	n := newNetwork(t)
 	var book []client.Policy
 	for i := range 4100 {
@@ -136,6 +157,10 @@ func TestEveryContractIsFoundAmongThousands(t *testing.T) {
 }
 
 func TestANodeThatIsBehindIsAliveButNotReady(t *testing.T) {
+	virtual.Test(t, testANodeThatIsBehindIsAliveButNotReady)
+}
+
+func testANodeThatIsBehindIsAliveButNotReady(t *testing.T) {
 	n := newNetwork(t)
 	n.expect(1, "GET /readyz", "", 200, "ok")
 	n.mu.Lock()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // A stalledNode is in the middle of a block, so its hall cannot be read.
@@ -30,6 +31,10 @@ func (s stalledNode) Read(read func(*hall.Hall)) {
 
 // Nobody can prove who it is without the hall, so every request is a stranger's, and may be evicted for the next.
 func TestAStalledNodeHoldsABoundedNumberOfRequests(t *testing.T) {
+	virtual.Test(t, testAStalledNodeHoldsABoundedNumberOfRequests)
+}
+
+func testAStalledNodeHoldsABoundedNumberOfRequests(t *testing.T) {
 	const sent, most = 30_000, 8192 + 2048
 	node := newNetwork(t).nodes[0]
 	outcomes, resumed := make(chan bool), make(chan struct{})

@@ -22,6 +22,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api/keeper"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -54,6 +55,10 @@ func (c carrier) Submit(ctx context.Context, r *record.Request) (seal.Proof, *ac
 // A first attempt left its text with the keeper and never reached the log, as in an outage. The keeper's review
 // then falls between the second attempt's "I have it" and its block.
 func TestAStatementThatIsSentAgainIsNoOrphan(t *testing.T) {
+	virtual.Test(t, testAStatementThatIsSentAgainIsNoOrphan)
+}
+
+func testAStatementThatIsSentAgainIsNoOrphan(t *testing.T) {
 	for name, age := range map[string]time.Duration{"control": time.Minute, "sent again after a quarter of an hour": 15 * time.Minute} {
 		n, dir := newNetwork(t), t.TempDir()
 		check(t, n.client().SetKeepers(t.Context(), 0))
@@ -87,6 +92,10 @@ func TestAStatementThatIsSentAgainIsNoOrphan(t *testing.T) {
 }
 
 func TestAReasonAfterAnErasureIsKeptByASlowClock(t *testing.T) {
+	virtual.Test(t, testAReasonAfterAnErasureIsKeptByASlowClock)
+}
+
+func testAReasonAfterAnErasureIsKeptByASlowClock(t *testing.T) {
 	for name, slow := range map[string]time.Duration{"control": 0, "the keepers' clocks are ten seconds slow": 10 * time.Second} {
 		n := newNetwork(t)
 		n.patientContract("slow")
@@ -109,7 +118,7 @@ func TestAReasonAfterAnErasureIsKeptByASlowClock(t *testing.T) {
 func TestAnErasedTextDoesNotStayWithARefusedRequest(t *testing.T) {
 	const words = "Our cook fell ill."
 	for name, late := range map[string]bool{"it came before the erasure": false, "a slow keeper gets it afterward": true} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			n := newNetwork(t)
 			q, err := n.client().Ask(t.Context(), "kessa", "k", nil, client.WithStatement(words))
 			check(t, err)
@@ -134,6 +143,10 @@ func TestAnErasedTextDoesNotStayWithARefusedRequest(t *testing.T) {
 
 // The question stays open and the signature good, but the log has noted that it is refused.
 func TestARefusedAppealsReasonDoesNotOutlastAnErasure(t *testing.T) {
+	virtual.Test(t, testARefusedAppealsReasonDoesNotOutlastAnErasure)
+}
+
+func testARefusedAppealsReasonDoesNotOutlastAnErasure(t *testing.T) {
 	const words = "An early reason."
 	n := newNetwork(t)
 	c, id := n.client(), n.ask("k")
@@ -175,6 +188,10 @@ func (n *network) awaitText(words string, there bool) {
 
 // A lying node shows an appeal to a thief with one of the application's tokens. The thief signs it too, while it is too early, and is refused.
 func TestAnotherKeysRefusalDestroysNoReason(t *testing.T) {
+	virtual.Test(t, testAnotherKeysRefusalDestroysNoReason)
+}
+
+func testAnotherKeysRefusalDestroysNoReason(t *testing.T) {
 	const words = "It was 31 hours."
 	n := newNetwork(t)
 	c, id := n.client(), n.ask("k")
@@ -268,7 +285,7 @@ func TestAReplayedErasureDestroysNoLaterReason(t *testing.T) {
 		return bytes.Contains(kept, []byte(words))
 	}
 
-	t.Run("at a keeper", func(t *testing.T) {
+	virtual.Run(t, "at a keeper", func(t *testing.T) {
 		dir, rules := restart(t)
 		k := keeper.New(0, dir, rules, nil, quiet)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -278,7 +295,7 @@ func TestAReplayedErasureDestroysNoLaterReason(t *testing.T) {
 			t.Error("nobody erased the reason, and its keeper has destroyed it")
 		}
 	})
-	t.Run("at one that has left", func(t *testing.T) {
+	virtual.Run(t, "at one that has left", func(t *testing.T) {
 		dir, rules := restart(t)
 		heirs := t.TempDir()
 		heir := keeper.New(1, heirs, api.Rules(n.config.Network, n.nodes[1]), nil, quiet)
@@ -301,7 +318,7 @@ func TestAReplayedErasureDestroysNoLaterReason(t *testing.T) {
 func TestAReasonIsKeptWithoutItsVoteRecord(t *testing.T) {
 	const words = "It was 31 hours."
 	for name, forgetful := range map[string]int{"by a new keeper": 0, "by the old one": 1} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			n := newNetwork(t)
 			id, _ := n.reasonAfterAnErasure(words)
 			question, _ := record.ParseQuestionID(id)
@@ -334,6 +351,10 @@ func (w wrongClock) MayShow(ctx context.Context, id record.QuestionID, pass *rec
 
 // Here every node's clock is years ahead of the log's date.
 func TestAWrongClockHidesNoStatementFromABearer(t *testing.T) {
+	virtual.Test(t, testAWrongClockHidesNoStatementFromABearer)
+}
+
+func testAWrongClockHidesNoStatementFromABearer(t *testing.T) {
 	n := newNetwork(t)
 	rules := api.Rules(n.config.Network, n.nodes[0])
 	at, id := n.serveAlone(0, wrongClock{rules, n.nodes[0]}), record.QuestionFor("acme", "k")

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -32,7 +33,7 @@ func TestARefusalHoldsForAnOlderSignatureThatExpiresLater(t *testing.T) {
 		"under an earlier note":            {refusedBefore: true},
 		"under a note whose cause is gone": {refusedBefore: true, mended: true},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			n := newNetwork(t)
 			n.reachCap()
 			raiseCap := func() { check(t, n.client().SetCap(t.Context(), client.Cap{})) }
@@ -59,6 +60,10 @@ func TestARefusalHoldsForAnOlderSignatureThatExpiresLater(t *testing.T) {
 }
 
 func TestANodeThatMissedARefusalDoesNotRefuseANewSignatureForGood(t *testing.T) {
+	virtual.Test(t, testANodeThatMissedARefusalDoesNotRefuseANewSignatureForGood)
+}
+
+func testANodeThatMissedARefusalDoesNotRefuseANewSignatureForGood(t *testing.T) {
 	const args = `{"args":{}}`
 	n := newNetwork(t)
 	n.reachCap()
@@ -72,6 +77,10 @@ func TestANodeThatMissedARefusalDoesNotRefuseANewSignatureForGood(t *testing.T) 
 
 // An erasure waits unread while another copy gets 404, and the question is asked.
 func TestAPausedNodeDoesNotEraseForABearerThatWasTold404(t *testing.T) {
+	virtual.Test(t, testAPausedNodeDoesNotEraseForABearerThatWasTold404)
+}
+
+func testAPausedNodeDoesNotEraseForABearerThatWasTold404(t *testing.T) {
 	n := newNetwork(t)
 	erase := "POST /v1/questions/" + client.QuestionID("acme", "later") + "/erasures"
 	n.set(1, func(node *node) { node.lags = true })
@@ -93,6 +102,10 @@ func (s tapped) Submit(ctx context.Context, r *record.Request) (seal.Proof, *acc
 }
 
 func TestAStrangersAppealFaresAlikeWhetherOrNotTheQuestionHasEnded(t *testing.T) {
+	virtual.Test(t, testAStrangersAppealFaresAlikeWhetherOrNotTheQuestionHasEnded)
+}
+
+func testAStrangersAppealFaresAlikeWhetherOrNotTheQuestionHasEnded(t *testing.T) {
 	n := replaceHolderKey(t)
 	_, stranger := client.NewHolder()
 	var trips [2][]int

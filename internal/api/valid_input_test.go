@@ -14,6 +14,10 @@ import (
 )
 
 func TestALinkOfTheStatedLengthIsTaken(t *testing.T) {
+	virtual.Test(t, testALinkOfTheStatedLengthIsTaken)
+}
+
+func testALinkOfTheStatedLengthIsTaken(t *testing.T) {
 	n := newNetwork(t)
 	const site = "http://a.example/"
 	for size, status := range map[int]int{record.MaxLink: 202, record.MaxLink + 1: 422} {
@@ -23,6 +27,10 @@ func TestALinkOfTheStatedLengthIsTaken(t *testing.T) {
 }
 
 func TestAFirstVersionIsFoundByItsNumberToo(t *testing.T) {
+	virtual.Test(t, testAFirstVersionIsFoundByItsNumberToo)
+}
+
+func testAFirstVersionIsFoundByItsNumberToo(t *testing.T) {
 	n := newNetwork(t)
 	n.expect(0, "POST /v1/contracts/kessa/questions", `{"args":{}}`, 202, "", "Idempotency-Key: k")
 	n.expect(0, "GET /v1/questions/totals?template=port_closure@1", "", 200, `"count":1`)
@@ -31,6 +39,10 @@ func TestAFirstVersionIsFoundByItsNumberToo(t *testing.T) {
 }
 
 func TestABookOfShortRowsIsLoaded(t *testing.T) {
+	virtual.Test(t, testABookOfShortRowsIsLoaded)
+}
+
+func testABookOfShortRowsIsLoaded(t *testing.T) {
 	n := newNetwork(t)
 	_, err := n.client().Publish(t.Context(), []byte(`
 name: gate
@@ -52,6 +64,10 @@ pays: once
 }
 
 func TestASlowBodyIsNotRefused(t *testing.T) {
+	virtual.Test(t, testASlowBodyIsNotRefused)
+}
+
+func testASlowBodyIsNotRefused(t *testing.T) {
 	n := newNetwork(t)
 	const late = 6 * time.Second // more than huma allows unless it is told
 	body, sender := io.Pipe()
@@ -86,6 +102,10 @@ func TestARefusalAndBadUsageHaveTheirOwnExitCodes(t *testing.T) {
 }
 
 func TestAChangeOfManyIgnoresNoListOfIDs(t *testing.T) {
+	virtual.Test(t, testAChangeOfManyIgnoresNoListOfIDs)
+}
+
+func testAChangeOfManyIgnoresNoListOfIDs(t *testing.T) {
 	n := newNetwork(t)
 	change := client.PolicyChange{Contracts: []string{"another"}, Filter: client.PolicyFilter{Prefix: "kes"}, Cancel: new(client.Cancellation)}
 	if _, err := n.client().ChangeAll(t.Context(), change, false); err == nil {
@@ -95,6 +115,10 @@ func TestAChangeOfManyIgnoresNoListOfIDs(t *testing.T) {
 }
 
 func TestATemplateIsTakenHoweverJSONSpellsIt(t *testing.T) {
+	virtual.Test(t, testATemplateIsTakenHoweverJSONSpellsIt)
+}
+
+func testATemplateIsTakenHoweverJSONSpellsIt(t *testing.T) {
 	source := `{name: t, sources: '[\"http://a.example\", \"http://b.example\"]', prompt: p, award: '0', answer: {a: bool}, equivalence: {a: exact}}\n#`
 	newNetwork(t).expect(0, "POST /v1/templates", `{"source":"`+source+strings.Repeat(`\u003e`, 64<<10-len(source))+`"}`, 202, "")
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -30,6 +31,10 @@ func (b level) Watch(id record.QuestionID) (<-chan struct{}, func()) {
 }
 
 func TestAnAddressesWaitsLeaveRoomForItsAppeal(t *testing.T) {
+	virtual.Test(t, testAnAddressesWaitsLeaveRoomForItsAppeal)
+}
+
+func testAnAddressesWaitsLeaveRoomForItsAppeal(t *testing.T) {
 	const waits = 8000
 	n := newNetwork(t)
 	id := n.ask("k")

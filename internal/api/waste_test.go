@@ -12,11 +12,16 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // The hall stops hearing a node that carries too much to no effect, and then drops new appeals with the rest.
 func TestANodeCarriesNoMoreRepeatsThanTheHallWillHear(t *testing.T) {
+	virtual.Test(t, testANodeCarriesNoMoreRepeatsThanTheHallWillHear)
+}
+
+func testANodeCarriesNoMoreRepeatsThanTheHallWillHear(t *testing.T) {
 	n := newNetwork(t)
 	policies := `{"contracts":[{"id":"large","params":` + kessa + `,"askers":["` + strings.Repeat(strings.Repeat("a", 120)+`","`, 2000) + `b"]}]}`
 	for range 400 {
@@ -31,6 +36,10 @@ func TestANodeCarriesNoMoreRepeatsThanTheHallWillHear(t *testing.T) {
 
 // What is found wrong only by parsing it goes on the log too, to be refused for good.
 func TestANodeCarriesNoMoreRefusalsThanTheHallWillHear(t *testing.T) {
+	virtual.Test(t, testANodeCarriesNoMoreRefusalsThanTheHallWillHear)
+}
+
+func testANodeCarriesNoMoreRefusalsThanTheHallWillHear(t *testing.T) {
 	n := newNetwork(t)
 	body := `{"params":{"no":[` + strings.Repeat("1e100,", 5000) + "1]}}"
 	for i := range 400 {
@@ -49,6 +58,10 @@ func TestANodeCarriesNoMoreRefusalsThanTheHallWillHear(t *testing.T) {
 }
 
 func TestOneReplayedRequestHoldsUpNoRetryOfAnother(t *testing.T) {
+	virtual.Test(t, testOneReplayedRequestHoldsUpNoRetryOfAnother)
+}
+
+func testOneReplayedRequestHoldsUpNoRetryOfAnother(t *testing.T) {
 	n := newNetwork(t)
 	policies := `[{"id":"large","params":` + kessa + `,"askers":["` + strings.Repeat(strings.Repeat("a", 120)+`","`, 2000) + `b"]}]`
 	r := record.Request{Kind: record.Create, App: "acme", Subject: "port_closure", Body: []byte(policies), Until: time.Now().Add(5 * time.Minute).UnixMilli()}
@@ -71,6 +84,10 @@ func TestOneReplayedRequestHoldsUpNoRetryOfAnother(t *testing.T) {
 
 // Anyone can make a key, and be refused on a policy that has a holder.
 func TestStrangersRefusalsLeaveRoomForAHolders(t *testing.T) {
+	virtual.Test(t, testStrangersRefusalsLeaveRoomForAHolders)
+}
+
+func testStrangersRefusalsLeaveRoomForAHolders(t *testing.T) {
 	n := replaceHolderKey(t)
 	for range 2000 {
 		_, stranger := client.NewHolder()

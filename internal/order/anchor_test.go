@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // flow waits until a node's log has grown by some blocks.
@@ -19,7 +21,10 @@ func (c *cluster) flow(node int, blocks uint64) {
 }
 
 func TestAStrandedNodeJoinsAtAnAnchorAndVotes(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAStrandedNodeJoinsAtAnAnchorAndVotes)
+}
+
+func testAStrandedNodeJoinsAtAnAnchorAndVotes(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.wipe(3)
 	c.flow(0, 2*recentBlocks)
@@ -57,7 +62,10 @@ func (c *cluster) startFrom(node int, height uint64, anchor []byte) {
 }
 
 func TestAForgedAnchorIsRefused(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAForgedAnchorIsRefused)
+}
+
+func testAForgedAnchorIsRefused(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.flow(0, 3)
 	node := c.nodes[0]
@@ -96,7 +104,7 @@ func TestAForgedAnchorIsRefused(t *testing.T) {
 func TestOldBlocksByTheDropDoNotKeepANodeFromItsSnapshot(t *testing.T) {
 	t.Parallel()
 	for name, drips := range map[string]bool{"control, a silent liar": false, "a dripping liar": true} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			c := newCluster(t, 7).run()
 			const victim, liar = 0, 1
 			c.wipe(victim)
@@ -140,7 +148,10 @@ func TestOldBlocksByTheDropDoNotKeepANodeFromItsSnapshot(t *testing.T) {
 
 // A peer that claims to be far ahead hands over blocks just fast enough to be listened to, and never ends its answer.
 func TestOnePeerCannotHoldALaggardsEar(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testOnePeerCannotHoldALaggardsEar)
+}
+
+func testOnePeerCannotHoldALaggardsEar(t *testing.T) {
 	l := newLiar(t)
 	g := l.victim.gossip
 	link := l.gossipLink()
@@ -156,7 +167,10 @@ func TestOnePeerCannotHoldALaggardsEar(t *testing.T) {
 }
 
 func TestAFloodIsPrunedBeforeItsTime(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAFloodIsPrunedBeforeItsTime)
+}
+
+func testAFloodIsPrunedBeforeItsTime(t *testing.T) {
 	const keep, entryBytes = time.Second, 400_000
 	c := newCluster(t, 1)
 	c.configs[0].Clock = func() time.Time { return c.configs[0].Genesis } // so that no block grows old
@@ -175,7 +189,10 @@ func TestAFloodIsPrunedBeforeItsTime(t *testing.T) {
 // The log waits at a boundary for the new key of member 0, since another member is down. Its neighbours
 // still talk to the old key, so it has only its own scouts, and those to the one that is down push the others out.
 func TestANodeWhoseLinksAreAllBriefSeesThatItIsStranded(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testANodeWhoseLinksAreAllBriefSeesThatItIsStranded)
+}
+
+func testANodeWhoseLinksAreAllBriefSeesThatItIsStranded(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.order(c.all()...)
 	c.stop(3)

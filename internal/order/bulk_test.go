@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // largeBlock returns a commit, two parts that are to be noted, and one that is not.
@@ -88,7 +89,10 @@ func checkLargeRemains(cfg Config, fs vfs.FS, promised int64) error {
 }
 
 func TestPowerLossAtEachWriteKeepsLargeBlocks(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testPowerLossAtEachWriteKeepsLargeBlocks)
+}
+
+func testPowerLossAtEachWriteKeepsLargeBlocks(t *testing.T) {
 	var mu sync.Mutex
 	var promised atomic.Int64
 	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
@@ -109,7 +113,10 @@ func TestPowerLossAtEachWriteKeepsLargeBlocks(t *testing.T) {
 }
 
 func TestADiskThatFillsWithLargeBlocksSaysSo(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testADiskThatFillsWithLargeBlocksSaysSo)
+}
+
+func testADiskThatFillsWithLargeBlocksSaysSo(t *testing.T) {
 	for room := int64(0); ; room++ {
 		var writes, promised atomic.Int64
 		disk := vfs.NewCrashableMem()
@@ -131,7 +138,10 @@ func TestADiskThatFillsWithLargeBlocksSaysSo(t *testing.T) {
 }
 
 func TestABackupHasLargeBlocksAndDamageToThemIsCalledDamage(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testABackupHasLargeBlocksAndDamageToThemIsCalledDamage)
+}
+
+func testABackupHasLargeBlocksAndDamageToThemIsCalledDamage(t *testing.T) {
 	cfg := diskConfig
 	cfg.Dir = t.TempDir()
 	d, err := openDisk(cfg, vfs.Default)
@@ -199,7 +209,10 @@ func TestLargeBlocksAreWrittenOnceAndSurvivePowerLosses(t *testing.T) {
 }
 
 func TestSeamALargeBlockIsReplayedFromItsFile(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testSeamALargeBlockIsReplayedFromItsFile)
+}
+
+func testSeamALargeBlockIsReplayedFromItsFile(t *testing.T) {
 	s := newScript(t)
 	s.victim.signer.clearAbove(0)
 	id := s.propose(0, strings.Repeat("x", 2*bulkBytes))

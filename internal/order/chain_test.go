@@ -8,6 +8,8 @@ import (
 
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // A past is a stopped log with two changes, neither of which touched a key.
@@ -44,7 +46,10 @@ func (p past) learner() *inquiries {
 func handoverFrame(data []byte) frame { return newFrame(kindHandover, position{}, data) }
 
 func TestOnlyATrueHandoverIsLearnedAndOnlyInItsTurn(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testOnlyATrueHandoverIsLearnedAndOnlyInItsTurn)
+}
+
+func testOnlyATrueHandoverIsLearnedAndOnlyInItsTurn(t *testing.T) {
 	p := newPast(t)
 	q := p.learner()
 	forge := func(spoil func(*handover)) []byte {
@@ -91,7 +96,10 @@ func TestOnlyATrueHandoverIsLearnedAndOnlyInItsTurn(t *testing.T) {
 
 // The keys are the same throughout, so every commit passes under every roster.
 func TestAnAnchorPassesOnlyOnceItsEpochsAreKnown(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAnAnchorPassesOnlyOnceItsEpochsAreKnown)
+}
+
+func testAnAnchorPassesOnlyOnceItsEpochsAreKnown(t *testing.T) {
 	p := newPast(t)
 	q := p.learner()
 	for known := range 3 {
@@ -108,7 +116,10 @@ func TestAnAnchorPassesOnlyOnceItsEpochsAreKnown(t *testing.T) {
 }
 
 func TestALogResumesFromEveryBlockAroundABoundary(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testALogResumesFromEveryBlockAroundABoundary)
+}
+
+func testALogResumesFromEveryBlockAroundABoundary(t *testing.T) {
 	p := newPast(t)
 	for height := p.epochs[1].First - 3; height < uint64(len(p.anchors))-1; height++ {
 		if height == 0 {
@@ -132,7 +143,10 @@ func TestALogResumesFromEveryBlockAroundABoundary(t *testing.T) {
 }
 
 func TestABlockHoldsOneChangeAndNoneWhileOneWaitsToBegin(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testABlockHoldsOneChangeAndNoneWhileOneWaitsToBegin)
+}
+
+func testABlockHoldsOneChangeAndNoneWhileOneWaitsToBegin(t *testing.T) {
 	p := newPast(t)
 	q := p.learner()
 	change := func(epoch int) []byte { return append([]byte{tagChange}, p.decree(epoch, 0, 1, 2)...) }

@@ -9,12 +9,16 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // All these tests also fail if any key signs twice. See watchVotes.
 
 func TestANewcomerWaitsForItsEpochAndThenVotes(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testANewcomerWaitsForItsEpochAndThenVotes)
+}
+
+func testANewcomerWaitsForItsEpochAndThenVotes(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.start(c.recruit(4))
 	c.order(0, 1)
@@ -33,7 +37,10 @@ func TestANewcomerWaitsForItsEpochAndThenVotes(t *testing.T) {
 }
 
 func TestThoseWhoAreRemovedAreToldAndNotMissed(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testThoseWhoAreRemovedAreToldAndNotMissed)
+}
+
+func testThoseWhoAreRemovedAreToldAndNotMissed(t *testing.T) {
 	c := newCluster(t, 6).run()
 	c.stop(0)
 	c.cross(2, c.decree(1, 2, 3, 4, 5))
@@ -50,8 +57,7 @@ func TestThoseWhoAreRemovedAreToldAndNotMissed(t *testing.T) {
 func TestAReplacedKeyIsShutOut(t *testing.T) {
 	t.Parallel()
 	for name, sameDisk := range map[string]bool{"a new machine": false, "the same disk and address": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.RunParallel(t, name, func(t *testing.T) {
 			c := newCluster(t, 4).run()
 			old, heir := c.nodes[3], c.recruit(3)
 			if sameDisk {
@@ -74,7 +80,10 @@ func TestAReplacedKeyIsShutOut(t *testing.T) {
 }
 
 func TestAMemberMoves(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAMemberMoves)
+}
+
+func testAMemberMoves(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.stop(0)
 	c.configs[0].Listen = freeAddr(t)
@@ -89,7 +98,10 @@ func TestAMemberMoves(t *testing.T) {
 
 // Without the founding mark, the newcomer would wait for its nonce, and the nonce for its vote.
 func TestANewcomerThatIsNeededAtOnceRevivesTheLog(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testANewcomerThatIsNeededAtOnceRevivesTheLog)
+}
+
+func testANewcomerThatIsNeededAtOnceRevivesTheLog(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.stop(3)
 	epoch := c.change(0, c.decree(1, 0, 1, 2, 3, c.recruit(4)))
@@ -102,7 +114,10 @@ func TestANewcomerThatIsNeededAtOnceRevivesTheLog(t *testing.T) {
 // Four of five are a supermajority, so until the newcomer votes the log can spare nobody.
 // One faulty member need only see the epoch begin, and then stop.
 func TestANewcomerThatIsNeededLaterRevivesTheLog(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testANewcomerThatIsNeededLaterRevivesTheLog)
+}
+
+func testANewcomerThatIsNeededLaterRevivesTheLog(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.cross(0, c.decree(1, 0, 1, 2, 3, c.recruit(4)))
 	c.stop(3)
@@ -113,7 +128,10 @@ func TestANewcomerThatIsNeededLaterRevivesTheLog(t *testing.T) {
 }
 
 func TestAWipedNewcomerCannotReviveTheLog(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAWipedNewcomerCannotReviveTheLog)
+}
+
+func testAWipedNewcomerCannotReviveTheLog(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.stop(3)
 	c.wipe(c.recruit(4))
@@ -128,7 +146,10 @@ func TestAWipedNewcomerCannotReviveTheLog(t *testing.T) {
 
 // The one who leaves is the only node with the last blocks of its epoch.
 func TestALeaverStaysUntilTheNewSetHasDecidedABlock(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testALeaverStaysUntilTheNewSetHasDecidedABlock)
+}
+
+func testALeaverStaysUntilTheNewSetHasDecidedABlock(t *testing.T) {
 	c := newCluster(t, 1).run()
 	epoch := c.change(0, c.decree(1, c.recruit(1)))
 	c.block(0, epoch.First-1)
@@ -141,7 +162,10 @@ func TestALeaverStaysUntilTheNewSetHasDecidedABlock(t *testing.T) {
 }
 
 func TestChangesInARowUntilNoFounderIsLeft(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testChangesInARowUntilNoFounderIsLeft)
+}
+
+func testChangesInARowUntilNoFounderIsLeft(t *testing.T) {
 	c := newCluster(t, 4).run()
 	for member := 4; member < 8; member++ {
 		c.start(c.recruit(member))
@@ -166,7 +190,10 @@ func TestChangesInARowUntilNoFounderIsLeft(t *testing.T) {
 }
 
 func TestOneOfTwoRivalDocumentsWinsEverywhere(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testOneOfTwoRivalDocumentsWinsEverywhere)
+}
+
+func testOneOfTwoRivalDocumentsWinsEverywhere(t *testing.T) {
 	c := newCluster(t, 4)
 	first, second := c.recruit(4), c.recruit(4)
 	rivals := [][]byte{c.decree(1, 0, 1, 2, 3, first), c.decree(1, 0, 1, 2, 3, second)}
@@ -192,7 +219,10 @@ func TestOneOfTwoRivalDocumentsWinsEverywhere(t *testing.T) {
 }
 
 func TestAProposerCannotSlipInAForgedOrReplayedChange(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAProposerCannotSlipInAForgedOrReplayedChange)
+}
+
+func testAProposerCannotSlipInAForgedOrReplayedChange(t *testing.T) {
 	c := newCluster(t, 4).run()
 	won := c.cross(0, c.decree(1, c.all()...)).Document
 	forged := c.decree(2, 0, 1, 3)
@@ -208,7 +238,10 @@ func TestAProposerCannotSlipInAForgedOrReplayedChange(t *testing.T) {
 }
 
 func TestANodeStopsAtAnEpochThatItCannotFollow(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testANodeStopsAtAnEpochThatItCannotFollow)
+}
+
+func testANodeStopsAtAnEpochThatItCannotFollow(t *testing.T) {
 	c := newCluster(t, 4)
 	errOld := errors.New("this release does not know those rules")
 	var upgraded atomic.Bool
@@ -236,7 +269,10 @@ func TestANodeStopsAtAnEpochThatItCannotFollow(t *testing.T) {
 // Alone, a node has its own votes for a block on disk before it saves the block.
 // If it cannot, each restart decides that block again while the log is opening.
 func TestARestartThatDecidesABlockItCannotSaveStopsWithTheReason(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testARestartThatDecidesABlockItCannotSaveStopsWithTheReason)
+}
+
+func testARestartThatDecidesABlockItCannotSaveStopsWithTheReason(t *testing.T) {
 	c := newCluster(t, 1)
 	errOld := errors.New("this release does not know those rules")
 	var asked atomic.Int32
@@ -298,7 +334,10 @@ func TestAllLosePowerAroundBoundaries(t *testing.T) {
 }
 
 func TestAnOldDiskCatchesUpAcrossBoundariesAndSignsOnlyAboveItsNonce(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAnOldDiskCatchesUpAcrossBoundariesAndSignsOnlyAboveItsNonce)
+}
+
+func testAnOldDiskCatchesUpAcrossBoundariesAndSignsOnlyAboveItsNonce(t *testing.T) {
 	c := newCluster(t, 5).run()
 	old := c.image(4)
 	c.start(c.recruit(5))
@@ -314,7 +353,10 @@ func TestAnOldDiskCatchesUpAcrossBoundariesAndSignsOnlyAboveItsNonce(t *testing.
 }
 
 func TestANewcomerJoinsALogThatIsPrunedPastItsBoundaries(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testANewcomerJoinsALogThatIsPrunedPastItsBoundaries)
+}
+
+func testANewcomerJoinsALogThatIsPrunedPastItsBoundaries(t *testing.T) {
 	c := newCluster(t, 5).run()
 	c.change(1, c.decree(1, 1, 2, 3, 4))
 	c.cross(1, c.decree(2, 1, 2, 3, 4, c.recruit(5)))

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func startingRun(key ed25519.PrivateKey, seen int64) *clearance {
@@ -44,6 +46,10 @@ func TestReplayedNoncesDoNotKeepANodeFromSigning(t *testing.T) {
 }
 
 func TestANonceThatARecoveryGaveUpDisplacesNobody(t *testing.T) {
+	virtual.Test(t, testANonceThatARecoveryGaveUpDisplacesNobody)
+}
+
+func testANonceThatARecoveryGaveUpDisplacesNobody(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	old, c := startingRun(key, 500).nonce, startingRun(key, 100)
 	c.chain.recovered.Store(&recoveries{{Height: 100, Time: time.Now()}})

@@ -4,9 +4,15 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestAClosedLogIsHeldToAHistory(t *testing.T) {
+	virtual.Test(t, testAClosedLogIsHeldToAHistory)
+}
+
+func testAClosedLogIsHeldToAHistory(t *testing.T) {
 	c := newCluster(t, 4)
 	c.start(c.all()...)
 	c.await("some blocks", func() bool { return c.nodes[3].progress.get().height > 5 })

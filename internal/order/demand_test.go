@@ -11,6 +11,7 @@ import (
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
@@ -58,7 +59,10 @@ func pastCensors(t *testing.T, censors int, others ...[]byte) uint64 {
 }
 
 func TestNoRunOfCensorsPutsADemandOffByMoreThanABlock(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testNoRunOfCensorsPutsADemandOffByMoreThanABlock)
+}
+
+func testNoRunOfCensorsPutsADemandOffByMoreThanABlock(t *testing.T) {
 	for _, censors := range []int{2, 6} {
 		if height := pastCensors(t, censors); height > 2 {
 			t.Errorf("%d censors kept it out until block %d", censors, height)
@@ -68,7 +72,10 @@ func TestNoRunOfCensorsPutsADemandOffByMoreThanABlock(t *testing.T) {
 
 // The other side has sent the same node enough appeals to use its demands of five blocks. Only a run of censors can then put one off.
 func TestAnAppealBehindAFloodLandsInTheFirstHonestBlock(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAnAppealBehindAFloodLandsInTheFirstHonestBlock)
+}
+
+func testAnAppealBehindAFloodLandsInTheFirstHonestBlock(t *testing.T) {
 	const censors = 2
 	if height := pastCensors(t, censors, floodOfDemands(5)...); height > censors+1 {
 		t.Errorf("%d censors kept it out until block %d", censors, height)
@@ -77,7 +84,10 @@ func TestAnAppealBehindAFloodLandsInTheFirstHonestBlock(t *testing.T) {
 
 // The flood lands by block 2, and the appeal is then demanded, however many censors follow.
 func TestCensorsGainOnlyTheBlocksWhoseDemandsAFloodHasUsed(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testCensorsGainOnlyTheBlocksWhoseDemandsAFloodHasUsed)
+}
+
+func testCensorsGainOnlyTheBlocksWhoseDemandsAFloodHasUsed(t *testing.T) {
 	if height := pastCensors(t, 6, floodOfDemands(1)...); height > 4 {
 		t.Errorf("they kept it out until block %d", height)
 	}
@@ -93,7 +103,10 @@ func floodOfDemands(blocks int) (entries [][]byte) {
 
 // One member has a backlog, and another calls as much junk urgent. The block has room for neither.
 func TestAProposerTakesEachMembersUrgentEntriesFirst(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAProposerTakesEachMembersUrgentEntriesFirst)
+}
+
+func testAProposerTakesEachMembersUrgentEntriesFirst(t *testing.T) {
 	l := newLiar(t)
 	members := slices.DeleteFunc([]int{0, 1, 2}, func(m int) bool { return m == l.victim.cfg.Self })
 	offer := func(member int, k kind, entry []byte) {
@@ -114,6 +127,10 @@ func TestAProposerTakesEachMembersUrgentEntriesFirst(t *testing.T) {
 
 // Node 0 is several blocks from the others, there and back. They leave the appeal out whenever they are the first to propose.
 func TestADistantNodesAppealGetsPastCensors(t *testing.T) {
+	virtual.Test(t, testADistantNodesAppealGetsPastCensors)
+}
+
+func testADistantNodesAppealGetsPastCensors(t *testing.T) {
 	const size, pace = 13, 200 * time.Millisecond
 	c := newCluster(t, size)
 	for i := range c.configs {
@@ -158,7 +175,10 @@ func (c *cluster) pleader(node *Comet, member int) func(height int64, entries ..
 }
 
 func TestWhatANodeSeconds(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testWhatANodeSeconds)
+}
+
+func testWhatANodeSeconds(t *testing.T) {
 	l := newLiar(t)
 	l.await("its own prevote, at which it seconds too", func() bool { return l.victim.consensus.GetRoundState().Step >= cstypes.RoundStepPrevote })
 	g, far := l.victim.gossip, l.victim.chain.latest().proposer(1)
@@ -211,7 +231,10 @@ func TestWhatANodeSeconds(t *testing.T) {
 
 // The liar does not vote, and has each node second other entries.
 func TestWhatALiarHasSecondedHaltsNothing(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testWhatALiarHasSecondedHaltsNothing)
+}
+
+func testWhatALiarHasSecondedHaltsNothing(t *testing.T) {
 	const liar = 3
 	c := newCluster(t, 4).run()
 	c.stop(liar)
@@ -247,7 +270,7 @@ func TestALiarsDemandsHaltNothing(t *testing.T) {
 			return [][]byte{padded(maxDemanded/3, to, height, "a"), padded(maxDemanded/2, to, height, "b")}
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			c := newCluster(t, 4).run()
 			c.stop(liar)
 			until := c.nodes[0].Head() + 12
@@ -272,7 +295,10 @@ func TestALiarsDemandsHaltNothing(t *testing.T) {
 }
 
 func TestWhatAVoterRequires(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testWhatAVoterRequires)
+}
+
+func testWhatAVoterRequires(t *testing.T) {
 	l := newLiar(t)
 	g, next, other := l.victim.gossip, position{height: 2}, l.victim.chain.latest().proposer(1)
 	hear := func(member int, entry []byte) (news bool) {
@@ -313,7 +339,10 @@ func TestWhatAVoterRequires(t *testing.T) {
 }
 
 func TestBadDemandsAreJunk(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testBadDemandsAreJunk)
+}
+
+func testBadDemandsAreJunk(t *testing.T) {
 	l := newLiar(t)
 	good := l.demandOf(l.self, 1, []byte("appeal"))
 	with := func(i int, b byte) frame {
@@ -356,7 +385,10 @@ func TestDemandsFitInAFullBlock(t *testing.T) {
 }
 
 func TestStaleEntriesLoseTheirUrgencyOnlyInAFlood(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testStaleEntriesLoseTheirUrgencyOnlyInAFlood)
+}
+
+func testStaleEntriesLoseTheirUrgencyOnlyInAFlood(t *testing.T) {
 	node := newLiar(t).victim
 	isStale := func(entry []byte) bool { return bytes.HasPrefix(entry, []byte("stale")) }
 	for i, entry := range [][]byte{padded(maxDemanded/2, "stale"), []byte("appeal"), padded(maxDemanded/2, "stale too")} {
@@ -371,7 +403,10 @@ func TestStaleEntriesLoseTheirUrgencyOnlyInAFlood(t *testing.T) {
 }
 
 func TestOnlyANodeThatIsInStepKeepsADemandForTheNextHeight(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testOnlyANodeThatIsInStepKeepsADemandForTheNextHeight)
+}
+
+func testOnlyANodeThatIsInStepKeepsADemandForTheNextHeight(t *testing.T) {
 	ahead := peerAt(time.Millisecond)
 	ahead.at.height++
 	for _, c := range []struct {

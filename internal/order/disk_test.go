@@ -15,6 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 var diskConfig = Config{Dir: "log", Logger: slog.New(slog.DiscardHandler), Watch: unwatched{}}
@@ -78,7 +80,10 @@ func checkRemains(fs vfs.FS, promised int64) error {
 // The power fails just before each write in turn, and keeps none, half or all
 // of what was not synced.
 func TestPowerLossAtEachWriteKeepsWhatWasPromised(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testPowerLossAtEachWriteKeepsWhatWasPromised)
+}
+
+func testPowerLossAtEachWriteKeepsWhatWasPromised(t *testing.T) {
 	type crash struct {
 		disk     vfs.FS
 		promised int64
@@ -109,7 +114,10 @@ func TestPowerLossAtEachWriteKeepsWhatWasPromised(t *testing.T) {
 
 // Large blocks are kept outside Pebble's tables, and pruning must reach them there.
 func TestPruningFreesTheDisk(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testPruningFreesTheDisk)
+}
+
+func testPruningFreesTheDisk(t *testing.T) {
 	d, err := openDisk(diskConfig, vfs.NewMem())
 	if err != nil {
 		t.Fatal(err)
@@ -132,7 +140,10 @@ func TestPruningFreesTheDisk(t *testing.T) {
 }
 
 func TestADiskThatFillsAtEachWriteSaysSo(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testADiskThatFillsAtEachWriteSaysSo)
+}
+
+func testADiskThatFillsAtEachWriteSaysSo(t *testing.T) {
 	for room := int64(0); ; room++ {
 		var writes, promised atomic.Int64
 		disk := vfs.NewCrashableMem()
@@ -157,6 +168,10 @@ func TestADiskThatFillsAtEachWriteSaysSo(t *testing.T) {
 
 // The disk has room for the log, and none for the copy that a backup makes of its newest files.
 func TestABackupThatFindsNoRoomReturns(t *testing.T) {
+	virtual.Test(t, testABackupThatFindsNoRoomReturns)
+}
+
+func testABackupThatFindsNoRoomReturns(t *testing.T) {
 	c := newCluster(t, 4)
 	c.disks[0] = errorfs.Wrap(c.disks[0], errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "staging") {

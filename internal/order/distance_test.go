@@ -5,6 +5,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func peerAt(trip time.Duration) *peer {
@@ -48,6 +50,10 @@ func TestAPartIsPulledFromAfarOnlyIfNobodyNearOffersIt(t *testing.T) {
 }
 
 func TestANodeInAWideNetworkFindsTheMembersThatAreNear(t *testing.T) {
+	virtual.Test(t, testANodeInAWideNetworkFindsTheMembersThatAreNear)
+}
+
+func testANodeInAWideNetworkFindsTheMembersThatAreNear(t *testing.T) {
 	c := newCluster(t, 10)
 	calls, callers := newRoster(c.configs[0]).neighbours(0, usualPeers)
 	stranger := slices.IndexFunc(c.all(), func(i int) bool { return i > 0 && !slices.Contains(append(calls, callers...), i) })

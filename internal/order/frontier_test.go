@@ -4,10 +4,15 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestTheFrontierIsKnownThroughAHaltButNotAlone(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testTheFrontierIsKnownThroughAHaltButNotAlone)
+}
+
+func testTheFrontierIsKnownThroughAHaltButNotAlone(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.order(0)
 	reached := c.nodes[0].Head()

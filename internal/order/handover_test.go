@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // A withholder signs for one faulty validator, with that validator's key alone. At the height of a
@@ -115,8 +117,7 @@ func (c *cluster) goesOn(nodes ...int) bool {
 func TestAHandoverWithoutItsBlockDoesNotHaltTheLog(t *testing.T) {
 	t.Parallel()
 	for name, tell := range map[string]bool{"control": false, "the liar shows the handover": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.RunParallel(t, name, func(t *testing.T) {
 			c := strandAChange(t, tell)
 			if c.goesOn(1, 2, 3) {
 				return
@@ -157,8 +158,7 @@ func (c *cluster) recoverBy(r Recovery, holdings []Holding, nodes ...int) {
 func TestARecoveryThatGivesUpAChangeLetsNodesStart(t *testing.T) {
 	t.Parallel()
 	for name, shown := range map[string]bool{"control": false, "the handover is in one holding": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.RunParallel(t, name, func(t *testing.T) {
 			c := newCluster(t, 4).run()
 			var backups []vfs.FS
 			for _, i := range c.all() {

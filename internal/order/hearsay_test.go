@@ -3,6 +3,8 @@ package order
 import (
 	"crypto/sha256"
 	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // Node 0 hears of node 1 only by way of node 2, and the log needs all three.
@@ -13,7 +15,7 @@ func TestARestartBesideABrokenLinkHaltsNothing(t *testing.T) {
 		"after an hour":     {[]int{0}, []int{0}},
 		"all after an hour": {[]int{0, 1, 2}, []int{0, 1, 2}},
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			c := newCluster(t, 4)
 			c.wire()
 			c.run().stop(3)
@@ -28,7 +30,10 @@ func TestARestartBesideABrokenLinkHaltsNothing(t *testing.T) {
 }
 
 func TestNobodyBriefsByHearsayANodeThatHasMissedARecovery(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testNobodyBriefsByHearsayANodeThatHasMissedARecovery)
+}
+
+func testNobodyBriefsByHearsayANodeThatHasMissedARecovery(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.loseBlocks(3)
 	c.recover(0, 1, 2)

@@ -116,7 +116,10 @@ func encodeDecided(parts *types.PartSet, commit *types.Commit) []byte {
 }
 
 func TestALaggardTakesOnlyProvenBlocks(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testALaggardTakesOnlyProvenBlocks)
+}
+
+func testALaggardTakesOnlyProvenBlocks(t *testing.T) {
 	l := newLiar(t)
 	parts, commit := l.decide("true")
 	forged, _ := l.makeBlock("false")
@@ -141,7 +144,10 @@ func (l *liar) proposal(block types.BlockID) []byte {
 }
 
 func TestABlockThatOnePeerWithholdsIsPulledFromAnother(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testABlockThatOnePeerWithholdsIsPulledFromAnother)
+}
+
+func testABlockThatOnePeerWithholdsIsPulledFromAnother(t *testing.T) {
 	l := newLiar(t)
 	other, g := &peer{link: &mesh.Link{}}, l.victim.gossip
 	g.mu.Lock()
@@ -158,7 +164,10 @@ func TestABlockThatOnePeerWithholdsIsPulledFromAnother(t *testing.T) {
 }
 
 func TestABlockMustNameItsRealProposer(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testABlockMustNameItsRealProposer)
+}
+
+func testABlockMustNameItsRealProposer(t *testing.T) {
 	l := newLiar(t)
 	l.stop(l.victim.cfg.Self) // The app may then read consensus from here.
 	for member, key := range l.victim.chain.latest().keys {
@@ -170,7 +179,10 @@ func TestABlockMustNameItsRealProposer(t *testing.T) {
 }
 
 func TestADoubleVoterCannotHideAPolka(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testADoubleVoterCannotHideAPolka)
+}
+
+func testADoubleVoterCannotHideAPolka(t *testing.T) {
 	l := newLiar(t)
 	_, block := l.makeBlock("locked elsewhere")
 	at := position{height: 1}
@@ -186,7 +198,10 @@ func TestADoubleVoterCannotHideAPolka(t *testing.T) {
 }
 
 func TestAFloodOfForgedVotesIsCutShort(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAFloodOfForgedVotesIsCutShort)
+}
+
+func testAFloodOfForgedVotesIsCutShort(t *testing.T) {
 	l := newLiar(t)
 	for range 1000 {
 		v := l.vote(1, cmtproto.PrevoteType, types.BlockID{})
@@ -199,7 +214,10 @@ func TestAFloodOfForgedVotesIsCutShort(t *testing.T) {
 }
 
 func TestAStrangerGetsNoLink(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAStrangerGetsNoLink)
+}
+
+func testAStrangerGetsNoLink(t *testing.T) {
 	l := newLiar(t)
 	_, key, _ := ed25519.GenerateKey(nil)
 	cfg := l.victim.cfg
@@ -226,7 +244,10 @@ func TestAStrangerGetsNoLink(t *testing.T) {
 
 // Each block that is said to have a majority lets every liar vote once more.
 func TestAMajorityThatIsNoneIsJunk(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAMajorityThatIsNoneIsJunk)
+}
+
+func testAMajorityThatIsNoneIsJunk(t *testing.T) {
 	l := newLiar(t)
 	_, block := l.makeBlock("unloved")
 	var packed cmtproto.Commit
@@ -240,7 +261,10 @@ func TestAMajorityThatIsNoneIsJunk(t *testing.T) {
 // The proposer's block has two parts, and a second encoding. Consensus must not get one
 // part before a restart and the other after it, and so a block that nobody has checked.
 func TestARestartLetsNoUncheckedBlockThrough(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testARestartLetsNoUncheckedBlockThrough)
+}
+
+func testARestartLetsNoUncheckedBlockThrough(t *testing.T) {
 	s := script{newLiar(t, func(cfg *Config) { cfg.Pace = time.Hour })}
 	parts, id := s.makeBlock(strings.Repeat("x", int(types.BlockPartSizeBytes)))
 	var block cmtproto.Block

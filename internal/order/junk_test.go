@@ -15,6 +15,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
@@ -48,7 +49,10 @@ func (l *liar) ownVote() (vote *types.Vote) {
 }
 
 func TestABlockAtTheEndOfTimeSetsNoClock(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testABlockAtTheEndOfTimeSetsNoClock)
+}
+
+func testABlockAtTheEndOfTimeSetsNoClock(t *testing.T) {
 	l := newLiar(t, func(cfg *Config) { cfg.Pace = time.Hour }) // It votes only once it has the block.
 	l.victim.signer.clearAbove(0)
 	block, _ := l.state.MakeBlock(1, types.Txs{l.stamp}, &types.Commit{}, nil, l.victim.chain.latest().keys[l.self].Address())
@@ -98,8 +102,7 @@ func TestJunkGetsItsSenderBanned(t *testing.T) {
 		"a frame for another service": newFrame(kindOffer, at, nil),
 		"half a header":               frame{byte(kindVote), 0},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.RunParallel(t, name, func(t *testing.T) {
 			silence := silences{slog.DiscardHandler, make(chan struct{}, 1)}
 			l := newLiar(t, func(cfg *Config) { cfg.Logger = slog.New(silence) })
 			l.victim.conduct.halted = func() bool { return false } // It has no peers to make blocks with.
@@ -140,7 +143,10 @@ func (s silences) Handle(_ context.Context, r slog.Record) error {
 }
 
 func TestABanHoldsOnlyWhileTheLogMoves(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testABanHoldsOnlyWhileTheLogMoves)
+}
+
+func testABanHoldsOnlyWhileTheLogMoves(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.stop(0)
 	l := &liar{cluster: c, victim: c.nodes[1]}
@@ -155,7 +161,10 @@ func TestABanHoldsOnlyWhileTheLogMoves(t *testing.T) {
 }
 
 func TestAForgerIsFoundOut(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAForgerIsFoundOut)
+}
+
+func testAForgerIsFoundOut(t *testing.T) {
 	l := newLiar(t)
 	forged := l.vote(1, cmtproto.PrevoteType, types.BlockID{})
 	forged.Signature[0]++
@@ -165,7 +174,10 @@ func TestAForgerIsFoundOut(t *testing.T) {
 }
 
 func TestADoubleSignatureLeavesEvidence(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testADoubleSignatureLeavesEvidence)
+}
+
+func testADoubleSignatureLeavesEvidence(t *testing.T) {
 	at := position{height: 1}
 	for step, sign := range map[string]func(l *liar, block types.BlockID) error{
 		"the proposal of height 1, round 0": func(l *liar, block types.BlockID) error {
@@ -195,7 +207,10 @@ func TestADoubleSignatureLeavesEvidence(t *testing.T) {
 }
 
 func TestAnHonestValidatorCannotBeFramed(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAnHonestValidatorCannotBeFramed)
+}
+
+func testAnHonestValidatorCannotBeFramed(t *testing.T) {
 	l := newLiar(t)
 	_, block := l.makeBlock("entry")
 	signed := func(step cmtproto.SignedMsgType, block types.BlockID) SignedMessage {
@@ -222,6 +237,10 @@ func TestAnHonestValidatorCannotBeFramed(t *testing.T) {
 
 // A proposal for height 0 needs no valid signature. The node looks up the proposer of turn -1.
 func TestAProposalForHeightZeroIsJunkAndNoPanic(t *testing.T) {
+	virtual.Test(t, testAProposalForHeightZeroIsJunkAndNoPanic)
+}
+
+func testAProposalForHeightZeroIsJunkAndNoPanic(t *testing.T) {
 	l := newLiar(t)
 	_, block := l.makeBlock("any")
 	p := types.NewProposal(0, 0, -1, block).ToProto()
@@ -237,7 +256,10 @@ func TestAProposalForHeightZeroIsJunkAndNoPanic(t *testing.T) {
 }
 
 func TestAPanicOnALinkIsItsPeersFault(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAPanicOnALinkIsItsPeersFault)
+}
+
+func testAPanicOnALinkIsItsPeersFault(t *testing.T) {
 	l := newLiar(t, func(cfg *Config) { cfg.Serve = func(*mesh.Link) { panic("at what it read") } })
 	l.victim.conduct.halted = func() bool { return false } // It has no peers to make blocks with.
 	l.dial(l.victim.callService(), statusFrame(moment{}))

@@ -123,8 +123,7 @@ func (s script) call(turns ...int64) {
 func TestARestartDoesNotMakeANodeWithOldDataForgetItsLock(t *testing.T) {
 	t.Parallel()
 	for name, restarts := range map[string]bool{"control, it is left running": false, "it is restarted once more": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.RunParallel(t, name, func(t *testing.T) {
 			s := newScript(t)
 			x := s.propose(0, "x")
 			s.hear(0, prevote, x, turnL, turnB)
@@ -188,7 +187,10 @@ func plainPolka(s script, x types.BlockID) { s.hear(0, prevote, x, turnL, turnB)
 
 // L prevotes twice, so A locks only because it is shown the polka whole. Its notes do not say that it was.
 func TestAPlainRestartKeepsALockThatADoubleVoterHid(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAPlainRestartKeepsALockThatADoubleVoterHid)
+}
+
+func testAPlainRestartKeepsALockThatADoubleVoterHid(t *testing.T) {
 	s, _ := lockedScript(t, func(s script, x types.BlockID) {
 		s.hear(0, prevote, nothing, turnL)
 		polka := s.votes(2, prevote, x)
@@ -204,7 +206,10 @@ func TestAPlainRestartKeepsALockThatADoubleVoterHid(t *testing.T) {
 // A is locked on X, and lags. It hears the polka for Y of round 1 before it enters that round, and leaves
 // without voting in it. If it stays locked, it and the two that are locked on Y never agree again.
 func TestALockEndsAtALaterPolkaInARoundThatWasSkipped(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testALockEndsAtALaterPolkaInARoundThatWasSkipped)
+}
+
+func testALockEndsAtALaterPolkaInARoundThatWasSkipped(t *testing.T) {
 	s, _ := lockedScript(t, plainPolka)
 	_, y := s.block(1, "y")
 	s.hear(1, prevote, y, turnL, turnB, turnC)
@@ -219,7 +224,10 @@ func TestALockEndsAtALaterPolkaInARoundThatWasSkipped(t *testing.T) {
 
 // A locks on X again in round 1, whose proposal it never saw. Others may have locked on another block in between.
 func TestEveryPolkaThatANodeHasActedOnIsShown(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testEveryPolkaThatANodeHasActedOnIsShown)
+}
+
+func testEveryPolkaThatANodeHasActedOnIsShown(t *testing.T) {
 	s, x := lockedScript(t, plainPolka)
 	s.hear(0, precommit, nothing, turnL, turnB, turnC)
 	s.reach(1, cstypes.RoundStepPrevote)
@@ -235,7 +243,10 @@ func TestEveryPolkaThatANodeHasActedOnIsShown(t *testing.T) {
 
 // Replaying the notes panics, as it did for whatever put them there.
 func TestNotesThatCannotBeReplayedAreDropped(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testNotesThatCannotBeReplayedAreDropped)
+}
+
+func testNotesThatCannotBeReplayedAreDropped(t *testing.T) {
 	s, _ := lockedScript(t, plainPolka)
 	s.configs[s.victim.cfg.Self].Proposed = func(Block) { panic("a poisoned note") }
 	s.restart()

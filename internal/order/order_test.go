@@ -10,10 +10,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestEveryNodeReadsEachEntryOnce(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testEveryNodeReadsEachEntryOnce)
+}
+
+func testEveryNodeReadsEachEntryOnce(t *testing.T) {
 	c := newCluster(t, 7).run()
 	for range 3 {
 		c.order(c.all()...)
@@ -39,7 +44,10 @@ func TestEveryNodeReadsEachEntryOnce(t *testing.T) {
 }
 
 func TestALogOfOneGrowsWhenIdleAndSaysWhenItIsClosed(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testALogOfOneGrowsWhenIdleAndSaysWhenItIsClosed)
+}
+
+func testALogOfOneGrowsWhenIdleAndSaysWhenItIsClosed(t *testing.T) {
 	c := newCluster(t, 1).run()
 	c.order(0)
 	node := c.nodes[0]
@@ -61,6 +69,10 @@ func TestALogOfOneGrowsWhenIdleAndSaysWhenItIsClosed(t *testing.T) {
 // It runs alone, and on real disks. One in memory copies a whole file at each sync, and
 // the race detector makes such copies very slow, most of all beside other clusters.
 func TestABacklogIsBoundedAndDrains(t *testing.T) {
+	virtual.Test(t, testABacklogIsBoundedAndDrains)
+}
+
+func testABacklogIsBoundedAndDrains(t *testing.T) {
 	c := newCluster(t, 4)
 	for i := range c.disks {
 		c.disks[i] = vfs.Default
@@ -89,7 +101,7 @@ func TestFaultyProposersOnlyWasteTheirTurns(t *testing.T) {
 		"too large": func([][]byte) [][]byte { return [][]byte{make([]byte, MaxEntryBytes+1)} },
 		"confetti":  func([][]byte) [][]byte { return slices.Repeat([][]byte{{1}}, 2*maxFields) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		virtual.Run(t, name, func(t *testing.T) {
 			c := newCluster(t, 4)
 			c.configs[3].Select = choose
 			c.run().order(0, 1, 2, 3, 0, 1, 2, 3)
@@ -104,6 +116,10 @@ func TestFaultyProposersOnlyWasteTheirTurns(t *testing.T) {
 
 // Node 0 is two blocks from the others, there and back, so the next proposer has always made its block.
 func TestADistantNodeGetsItsEntriesOntoABusyLog(t *testing.T) {
+	virtual.Test(t, testADistantNodeGetsItsEntriesOntoABusyLog)
+}
+
+func testADistantNodeGetsItsEntriesOntoABusyLog(t *testing.T) {
 	const size, pace = 16, 150 * time.Millisecond
 	c := newCluster(t, size)
 	for i := range c.configs {
@@ -133,7 +149,10 @@ func TestADistantNodeGetsItsEntriesOntoABusyLog(t *testing.T) {
 }
 
 func TestOthersProposeOnlyWhatPassesTheirCheck(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testOthersProposeOnlyWhatPassesTheirCheck)
+}
+
+func testOthersProposeOnlyWhatPassesTheirCheck(t *testing.T) {
 	c := newCluster(t, 4)
 	for i := range c.configs {
 		c.configs[i].Check = func([]byte) error { return errors.New("no") }
@@ -147,7 +166,10 @@ func TestOthersProposeOnlyWhatPassesTheirCheck(t *testing.T) {
 }
 
 func TestWrongClocksNeitherHaltTheLogNorSetItsTime(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testWrongClocksNeitherHaltTheLogNorSetItsTime)
+}
+
+func testWrongClocksNeitherHaltTheLogNorSetItsTime(t *testing.T) {
 	for _, skew := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
 		c := newCluster(t, 7)
 		for _, i := range []int{0, 1} {
@@ -164,7 +186,10 @@ func TestWrongClocksNeitherHaltTheLogNorSetItsTime(t *testing.T) {
 }
 
 func TestNeitherHalfDecidesAndNothingIsLost(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testNeitherHalfDecidesAndNothingIsLost)
+}
+
+func testNeitherHalfDecidesAndNothingIsLost(t *testing.T) {
 	c := newCluster(t, 4)
 	c.wire()
 	c.run().partition(func(a, b int) bool { return a/2 != b/2 })
@@ -186,7 +211,10 @@ func TestNeitherHalfDecidesAndNothingIsLost(t *testing.T) {
 }
 
 func TestAMinorityRejoins(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAMinorityRejoins)
+}
+
+func testAMinorityRejoins(t *testing.T) {
 	c := newCluster(t, 7)
 	c.wire()
 	c.run().partition(func(a, b int) bool { return a < 2 && b >= 2 })
@@ -202,7 +230,10 @@ func TestAMinorityRejoins(t *testing.T) {
 }
 
 func TestANodeWithSilentNeighboursFindsOthers(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testANodeWithSilentNeighboursFindsOthers)
+}
+
+func testANodeWithSilentNeighboursFindsOthers(t *testing.T) {
 	c := newCluster(t, 7)
 	for i := range c.configs {
 		c.configs[i].Peers = 2

@@ -9,6 +9,8 @@ import (
 
 	cmted "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func precommitOf(s *signer, height int64, at time.Time) *types.Vote {
@@ -33,7 +35,10 @@ func nonceOf(s *signer, line uint64, seen int64, history recoveries) []byte {
 
 // The key's first mark, of line 0, was lost. With this one it was cleared by block 10, and has voted at height 20.
 func TestOnlyWhatAMarkCannotAccountForOutdatesIt(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testOnlyWhatAMarkCannotAccountForOutdatesIt)
+}
+
+func testOnlyWhatAMarkCannotAccountForOutdatesIt(t *testing.T) {
 	none, now := &types.Commit{}, time.Now().UTC()
 	after := now.Add(time.Hour)
 	recovery := recoveries{{Height: 15, Time: now.Add(time.Minute)}}
@@ -107,7 +112,10 @@ func TestOnlyWhatAMarkCannotAccountForOutdatesIt(t *testing.T) {
 
 // The roll call may have ended just before the block came.
 func TestAnOutdatedMarkSignsOnlyOnceItsNonceIsInABlock(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAnOutdatedMarkSignsOnlyOnceItsNonceIsInABlock)
+}
+
+func testAnOutdatedMarkSignsOnlyOnceItsNonceIsInABlock(t *testing.T) {
 	restart := restarts(t)
 	s := restart()
 	if err := s.inspect(&types.Block{LastCommit: &types.Commit{}}, commitOf(precommitOf(s, 5, time.Now()))); err != nil {

@@ -8,12 +8,17 @@ import (
 
 	"github.com/cometbft/cometbft/crypto/merkle"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // Votes name a block by its parts, and a node that catches up or restarts cuts the block into parts
 // afresh. CometBFT lets the last one be empty, and nobody could ever prove a block that was cut so.
 func TestABlockWithAnEmptyLastPartGetsNoVote(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testABlockWithAnEmptyLastPartGetsNoVote)
+}
+
+func testABlockWithAnEmptyLastPartGetsNoVote(t *testing.T) {
 	l := newLiar(t)
 	size := int(types.BlockPartSizeBytes)
 	parts, _ := l.makeBlock(strings.Repeat("x", size/2))

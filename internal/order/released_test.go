@@ -10,11 +10,15 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // The validator that was left out still holds a vote that is dated too late to be void, and shows it to its signer.
 func TestAVoteThatARecoveryReleasedDoesNotStopItsSigner(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAVoteThatARecoveryReleasedDoesNotStopItsSigner)
+}
+
+func testAVoteThatARecoveryReleasedDoesNotStopItsSigner(t *testing.T) {
 	tomorrow := time.Now().Add(24 * time.Hour)
 	c, signed := recoveredPastAVote(t, tomorrow)
 	older, last := signed(1, tomorrow.Add(-time.Minute)), signed(9, tomorrow)

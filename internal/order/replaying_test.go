@@ -3,10 +3,15 @@ package order
 import (
 	"sync/atomic"
 	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestAHaltedLogWaitsForItsReaders(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAHaltedLogWaitsForItsReaders)
+}
+
+func testAHaltedLogWaitsForItsReaders(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.order(c.all()...)
 	c.stop(c.all()...)
@@ -26,7 +31,10 @@ func TestAHaltedLogWaitsForItsReaders(t *testing.T) {
 
 // Or nodes that restart one after another would keep the log running while all their readers replay.
 func TestANodeVotesInARunningLogOnlyOnceItsReaderHasReplayed(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testANodeVotesInARunningLogOnlyOnceItsReaderHasReplayed)
+}
+
+func testANodeVotesInARunningLogOnlyOnceItsReaderHasReplayed(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.order(c.all()...)
 	c.stop(3)

@@ -3,9 +3,15 @@ package order
 import (
 	"slices"
 	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestPeersRefuseEachOthersRules(t *testing.T) {
+	virtual.Test(t, testPeersRefuseEachOthersRules)
+}
+
+func testPeersRefuseEachOthersRules(t *testing.T) {
 	c := newCluster(t, 4)
 	for i, rules := range []string{"ours", "ours", "ours", "theirs"} {
 		c.configs[i].Rules = rules

@@ -16,13 +16,18 @@ import (
 	"github.com/cometbft/cometbft/libs/events"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // Each of these fails if an upgrade of CometBFT changes something that seam.go
 // leans on. Those of stopping it by a panic are in close_test.go.
 
 func TestSeamConsensusWritesToOurNotebookBeforeItSigns(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testSeamConsensusWritesToOurNotebookBeforeItSigns)
+}
+
+func testSeamConsensusWritesToOurNotebookBeforeItSigns(t *testing.T) {
 	l := newLiar(t, func(cfg *Config) { cfg.Pace = time.Hour })
 	l.victim.signer.clearAbove(0)
 	parts, id := l.makeBlock("an entry for the notes")
@@ -40,7 +45,10 @@ func TestSeamConsensusWritesToOurNotebookBeforeItSigns(t *testing.T) {
 
 // A first prevote waits for no notes, so the mark alone must bar a second one, and bring back the first.
 func TestSeamAFirstPrevoteOutlastsItsNotes(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testSeamAFirstPrevoteOutlastsItsNotes)
+}
+
+func testSeamAFirstPrevoteOutlastsItsNotes(t *testing.T) {
 	s := newScript(t)
 	s.victim.signer.clearAbove(0)
 	x := s.propose(0, "x")
@@ -58,7 +66,10 @@ func TestSeamAFirstPrevoteOutlastsItsNotes(t *testing.T) {
 
 // A node that came back in an earlier round would belie its stand.
 func TestSeamAPrevoteAfterTheFirstRoundWaitsForItsNotes(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testSeamAPrevoteAfterTheFirstRoundWaitsForItsNotes)
+}
+
+func testSeamAPrevoteAfterTheFirstRoundWaitsForItsNotes(t *testing.T) {
 	s := newScript(t)
 	s.victim.signer.clearAbove(0)
 	s.propose(0, "the first block")
@@ -72,7 +83,10 @@ func TestSeamAPrevoteAfterTheFirstRoundWaitsForItsNotes(t *testing.T) {
 }
 
 func TestSeamStepsAndVotesAreHeardAsTheyHappen(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testSeamStepsAndVotesAreHeardAsTheyHappen)
+}
+
+func testSeamStepsAndVotesAreHeardAsTheyHappen(t *testing.T) {
 	l := newLiar(t)
 	if err := l.tell(kindVote, position{height: 1}, encode(l.vote(0, cmtproto.PrevoteType, types.BlockID{}).ToProto())); err != nil {
 		t.Fatal(err)
@@ -88,7 +102,10 @@ func TestSeamStepsAndVotesAreHeardAsTheyHappen(t *testing.T) {
 }
 
 func TestSeamAFetchedBlockIsIngestedOnce(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testSeamAFetchedBlockIsIngestedOnce)
+}
+
+func testSeamAFetchedBlockIsIngestedOnce(t *testing.T) {
 	l := newLiar(t)
 	d, _ := decodeDecided(encodeDecided(l.decide("entry")))
 	for _, want := range []bool{true, false} {
@@ -100,7 +117,10 @@ func TestSeamAFetchedBlockIsIngestedOnce(t *testing.T) {
 }
 
 func TestSeamStatisticsNeverBlockConsensus(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testSeamStatisticsNeverBlockConsensus)
+}
+
+func testSeamStatisticsNeverBlockConsensus(t *testing.T) {
 	l := newLiar(t)
 	queue := private(l.victim.consensus, "statsMsgQueue")
 	_ = finish(t, "filling the queue twice over", func() error {
@@ -112,7 +132,10 @@ func TestSeamStatisticsNeverBlockConsensus(t *testing.T) {
 }
 
 func TestSeamPrevotesCountWithoutTheirBitmap(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testSeamPrevotesCountWithoutTheirBitmap)
+}
+
+func testSeamPrevotesCountWithoutTheirBitmap(t *testing.T) {
 	l := newLiar(t)
 	prevotes := l.votes(1, cmtproto.PrevoteType, types.BlockID{})
 	discardBitmap(prevotes)
@@ -127,7 +150,10 @@ func TestSeamPrevotesCountWithoutTheirBitmap(t *testing.T) {
 }
 
 func TestSeamTheAppSeesTheRoundAndItsBlock(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testSeamTheAppSeesTheRoundAndItsBlock)
+}
+
+func testSeamTheAppSeesTheRoundAndItsBlock(t *testing.T) {
 	c := newCluster(t, 1)
 	var node atomic.Pointer[Comet]
 	var seen atomic.Bool
@@ -145,7 +171,10 @@ func TestSeamTheAppSeesTheRoundAndItsBlock(t *testing.T) {
 }
 
 func TestSeamConsensusGoesOnWithTheValidatorsThatWeSave(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testSeamConsensusGoesOnWithTheValidatorsThatWeSave)
+}
+
+func testSeamConsensusGoesOnWithTheValidatorsThatWeSave(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.cross(0, c.decree(1, 0, 1, 2))
 	state := c.nodes[0].consensus.GetState()
@@ -156,7 +185,10 @@ func TestSeamConsensusGoesOnWithTheValidatorsThatWeSave(t *testing.T) {
 }
 
 func TestSeamAPanicOfConsensusEndsTheLogWithItsReason(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testSeamAPanicOfConsensusEndsTheLogWithItsReason)
+}
+
+func testSeamAPanicOfConsensusEndsTheLogWithItsReason(t *testing.T) {
 	c := newCluster(t, 1)
 	c.configs[0].Proposed = func(Block) { panic("the reason") }
 	c.start(0)
@@ -182,7 +214,10 @@ func TestSeamABadReplayIsStillLoggedInTheseWords(t *testing.T) {
 // Consensus times the start of a height by the wall clock. If that steps back an hour, the start lies an hour ahead.
 // Another's proposal would end the wait, so the step comes in the node's own turn.
 func TestSeamAHeightBeginsThoughTheClockStepsBack(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testSeamAHeightBeginsThoughTheClockStepsBack)
+}
+
+func testSeamAHeightBeginsThoughTheClockStepsBack(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.stop(3)
 	cs, key := c.nodes[0].consensus, c.nodes[0].public()

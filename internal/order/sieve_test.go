@@ -13,6 +13,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func packed(votes ...*types.Vote) frame {
@@ -29,7 +30,10 @@ func (s script) counted(v *types.Vote) bool {
 }
 
 func TestAVoteIsUnpackedAsItWasSigned(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAVoteIsUnpackedAsItWasSigned)
+}
+
+func testAVoteIsUnpackedAsItWasSigned(t *testing.T) {
 	l := newLiar(t)
 	_, block := l.makeBlock("entry")
 	zeros := types.BlockID{Hash: make([]byte, 32), PartSetHeader: types.PartSetHeader{Total: 1, Hash: make([]byte, 32)}}
@@ -55,7 +59,10 @@ func shift(v *types.Vote, by *scalar.Scalar) {
 }
 
 func TestAForgeryInAGroupNeitherPassesNorSinksTheRest(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAForgeryInAGroupNeitherPassesNorSinksTheRest)
+}
+
+func testAForgeryInAGroupNeitherPassesNorSinksTheRest(t *testing.T) {
 	l := newLiar(t)
 	_, block := l.makeBlock("entry")
 	forgeries := []func(a, b *types.Vote){
@@ -88,7 +95,10 @@ func TestAForgeryInAGroupNeitherPassesNorSinksTheRest(t *testing.T) {
 }
 
 func TestACheckedSignatureIsGoodForNoOtherKeyOrMessage(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testACheckedSignatureIsGoodForNoOtherKeyOrMessage)
+}
+
+func testACheckedSignatureIsGoodForNoOtherKeyOrMessage(t *testing.T) {
 	l, memory := newLiar(t), newChecked()
 	v := l.vote(0, prevote, nothing)
 	memory.check(l.victim.chain, v)
@@ -101,7 +111,10 @@ func TestACheckedSignatureIsGoodForNoOtherKeyOrMessage(t *testing.T) {
 }
 
 func TestAPeerThatPassesOnAForgeryIsBannedAndTheTrueVotesCount(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAPeerThatPassesOnAForgeryIsBannedAndTheTrueVotesCount)
+}
+
+func testAPeerThatPassesOnAForgeryIsBannedAndTheTrueVotesCount(t *testing.T) {
 	s := newScript(t)
 	s.victim.conduct.halted = func() bool { return false } // It has no peers to make blocks with.
 	good, hidden := s.vote(turnB, prevote, nothing), s.vote(turnC, prevote, nothing)
@@ -118,7 +131,10 @@ func TestAPeerThatPassesOnAForgeryIsBannedAndTheTrueVotesCount(t *testing.T) {
 }
 
 func TestJunkAfterATrueVoteDoesNotHideIt(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testJunkAfterATrueVoteDoesNotHideIt)
+}
+
+func testJunkAfterATrueVoteDoesNotHideIt(t *testing.T) {
 	s := newScript(t)
 	before, after := s.vote(turnB, prevote, nothing), s.vote(turnC, prevote, nothing)
 	stranger := before.Copy()
@@ -132,7 +148,10 @@ func TestJunkAfterATrueVoteDoesNotHideIt(t *testing.T) {
 
 // Or a liar could have an honest node banned for flooding.
 func TestOnlyOneOfAValidatorsVotesInAStepIsPassedOn(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testOnlyOneOfAValidatorsVotesInAStepIsPassedOn)
+}
+
+func testOnlyOneOfAValidatorsVotesInAStepIsPassedOn(t *testing.T) {
 	s := newScript(t)
 	for _, entry := range []string{"one", "two", "three"} {
 		_, block := s.makeBlock(entry)
@@ -156,6 +175,10 @@ func TestOnlyOneOfAValidatorsVotesInAStepIsPassedOn(t *testing.T) {
 }
 
 func TestSpareVotesWaitOnlyWhileAllGoesWell(t *testing.T) {
+	virtual.Test(t, testSpareVotesWaitOnlyWhileAllGoesWell)
+}
+
+func testSpareVotesWaitOnlyWhileAllGoesWell(t *testing.T) {
 	const validators, supermajority = 400, 267
 	first := moment{position: position{height: 1}, proposeLimit: time.Hour}
 	for name, c := range map[string]struct {
@@ -184,7 +207,10 @@ func TestSpareVotesWaitOnlyWhileAllGoesWell(t *testing.T) {
 
 // The test plants a false memory, which nothing else can, to see whom consensus asks.
 func TestSeamConsensusAsksOurKeysAboutEveryVote(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testSeamConsensusAsksOurKeysAboutEveryVote)
+}
+
+func testSeamConsensusAsksOurKeysAboutEveryVote(t *testing.T) {
 	s := newScript(t)
 	for round := range int32(2) {
 		unknown, remembered := s.signed(turnL, round, prevote, nothing), s.signed(turnB, round, prevote, nothing)
@@ -207,7 +233,10 @@ func TestSeamConsensusAsksOurKeysAboutEveryVote(t *testing.T) {
 }
 
 func TestSeamALastCommitIsStillCheckedWhole(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testSeamALastCommitIsStillCheckedWhole)
+}
+
+func testSeamALastCommitIsStillCheckedWhole(t *testing.T) {
 	s := newScript(t)
 	parts, commit := s.decide("entry")
 	s.must(s.tell(kindDecided, position{height: 1}, encodeDecided(parts, commit)))

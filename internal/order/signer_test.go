@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 type punctual struct{}
@@ -45,7 +47,10 @@ func expect(t *testing.T, s *signer, v *cmtproto.Vote, want error) {
 }
 
 func TestTheSignerUsesEachSlotOnce(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testTheSignerUsesEachSlotOnce)
+}
+
+func testTheSignerUsesEachSlotOnce(t *testing.T) {
 	restart := restarts(t)
 	vote := func(height int64, block string) *cmtproto.Vote { return voteFor(cmtproto.PrevoteType, height, block) }
 	s, first, again := restart(), vote(5, "a"), vote(5, "a")
@@ -69,7 +74,10 @@ func TestTheSignerUsesEachSlotOnce(t *testing.T) {
 }
 
 func TestOnlyASignerThatHasForgottenNothingMayRevive(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testOnlyASignerThatHasForgottenNothingMayRevive)
+}
+
+func testOnlyASignerThatHasForgottenNothingMayRevive(t *testing.T) {
 	restart := restarts(t)
 	sure := func(s *signer, what string, want map[int64]bool) {
 		t.Helper()
@@ -96,7 +104,10 @@ func TestOnlyASignerThatHasForgottenNothingMayRevive(t *testing.T) {
 }
 
 func TestATornLineOfTheMarkIsPassedOver(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testATornLineOfTheMarkIsPassedOver)
+}
+
+func testATornLineOfTheMarkIsPassedOver(t *testing.T) {
 	restart := restarts(t)
 	for height := int64(1); height < 8; height += 3 {
 		s := restart()
@@ -115,6 +126,10 @@ func TestATornLineOfTheMarkIsPassedOver(t *testing.T) {
 }
 
 func TestNothingIsSignedOnceTheDiskCannotBeSynced(t *testing.T) {
+	virtual.Test(t, testNothingIsSignedOnceTheDiskCannotBeSynced)
+}
+
+func testNothingIsSignedOnceTheDiskCannotBeSynced(t *testing.T) {
 	s := restarts(t)()
 	s.clearAbove(0)
 	if err := (&notebook{disk: &disk{watch: unwatched{}}, signer: s}).FlushAndSync(); err == nil {
@@ -128,7 +143,10 @@ func TestNothingIsSignedOnceTheDiskCannotBeSynced(t *testing.T) {
 // The power fails as each signature leaves, and takes all that was not synced. That
 // is done often enough to meet both ways of writing the mark, and each after the other.
 func TestASignatureLeavesOnlyOnceItsMarkIsOnTheDisk(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testASignatureLeavesOnlyOnceItsMarkIsOnTheDisk)
+}
+
+func testASignatureLeavesOnlyOnceItsMarkIsOnTheDisk(t *testing.T) {
 	restart, disk := restarts(t), vfs.NewCrashableMem()
 	s := restart()
 	onDisk := s.cfg.Mark
@@ -162,7 +180,10 @@ func TestASignatureLeavesOnlyOnceItsMarkIsOnTheDisk(t *testing.T) {
 
 // One bit flips in the file that says how far the key has signed: the first digit of the height, 1, becomes 9.
 func TestAFlippedBitInTheMarkDoesNotSilenceANode(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAFlippedBitInTheMarkDoesNotSilenceANode)
+}
+
+func testAFlippedBitInTheMarkDoesNotSilenceANode(t *testing.T) {
 	c := newCluster(t, 4).run()
 	for height := int64(0); height < 100; height, _ = c.nodes[0].signer.signed() {
 		c.order(0)
@@ -190,7 +211,10 @@ func TestAFlippedBitInTheMarkDoesNotSilenceANode(t *testing.T) {
 
 // A mark that went back by one line would let the key sign that slot again.
 func TestNoFlippedBitTakesAMarkBack(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testNoFlippedBitTakesAMarkBack)
+}
+
+func testNoFlippedBitTakesAMarkBack(t *testing.T) {
 	s := restarts(t)()
 	s.clearAbove(0)
 	expect(t, s, voteFor(cmtproto.PrevoteType, 1, "a"), nil)

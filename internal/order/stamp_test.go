@@ -10,10 +10,15 @@ import (
 
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestAnEntryThatIsOfferedDuringAHaltIsNotDatedBeforeIt(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAnEntryThatIsOfferedDuringAHaltIsNotDatedBeforeIt)
+}
+
+func testAnEntryThatIsOfferedDuringAHaltIsNotDatedBeforeIt(t *testing.T) {
 	c := newCluster(t, 4)
 	c.wire()
 	c.run().partition(func(a, b int) bool { return a/2 != b/2 })
@@ -29,7 +34,10 @@ func TestAnEntryThatIsOfferedDuringAHaltIsNotDatedBeforeIt(t *testing.T) {
 }
 
 func TestABlockIsVotedForOnlyIfItsStampIsNear(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testABlockIsVotedForOnlyIfItsStampIsNear)
+}
+
+func testABlockIsVotedForOnlyIfItsStampIsNear(t *testing.T) {
 	now := time.Now().Add(time.Hour)
 	for name, test := range map[string]struct {
 		first []byte
@@ -77,7 +85,10 @@ func TestClocksThatJumpTogetherMoveNoTime(t *testing.T) {
 
 // One validator of four is down, and another's clock is an hour ahead. The two clocks that agree could as well be a wrong one and a liar's.
 func TestOneValidatorDownAndOneWrongClockCostTimeAndNoDate(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testOneValidatorDownAndOneWrongClockCostTimeAndNoDate)
+}
+
+func testOneValidatorDownAndOneWrongClockCostTimeAndNoDate(t *testing.T) {
 	c := newCluster(t, 4)
 	ahead := c.skew(0)
 	c.run().order(c.all()...)
@@ -97,7 +108,10 @@ func TestOneValidatorDownAndOneWrongClockCostTimeAndNoDate(t *testing.T) {
 // Two clocks of four were a year ahead as they voted for the first block, so the median of its commit is as late as it may be.
 // They are right again. No block is dated by that median when it comes near.
 func TestAMedianOfClocksThatHadJumpedDatesNoBlock(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAMedianOfClocksThatHadJumpedDatesNoBlock)
+}
+
+func testAMedianOfClocksThatHadJumpedDatesNoBlock(t *testing.T) {
 	now := time.Now().Truncate(time.Second)
 	newApp := func(stamped, header time.Time) *app {
 		a := &app{Comet: &Comet{cfg: Config{Clock: func() time.Time { return now }}, blocks: &blockStore{stamped: stamped}}}
@@ -115,7 +129,10 @@ func TestAMedianOfClocksThatHadJumpedDatesNoBlock(t *testing.T) {
 
 // The step of one millisecond has readers keep time by counting blocks, which liars could make race.
 func TestOnlyDatesThatAreFarAheadMayCreep(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testOnlyDatesThatAreFarAheadMayCreep)
+}
+
+func testOnlyDatesThatAreFarAheadMayCreep(t *testing.T) {
 	now := time.Now().Truncate(time.Second)
 	for name, test := range map[string]struct {
 		ahead, step time.Duration // of the last date, and from there to the next
@@ -139,7 +156,10 @@ func TestOnlyDatesThatAreFarAheadMayCreep(t *testing.T) {
 
 // Readers count each such block as a fixed time, however busy the log is.
 func TestADateCreepsNoOftenerThanItsTimeHasPassed(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testADateCreepsNoOftenerThanItsTimeHasPassed)
+}
+
+func testADateCreepsNoOftenerThanItsTimeHasPassed(t *testing.T) {
 	c := newCluster(t, 4)
 	ahead := c.skew(c.all()...)
 	ahead.Store(int64(time.Hour))
@@ -163,7 +183,10 @@ func creeps(log []Block) (n int) {
 }
 
 func TestAProposerCannotHaveADateCreepEarly(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAProposerCannotHaveADateCreepEarly)
+}
+
+func testAProposerCannotHaveADateCreepEarly(t *testing.T) {
 	now := time.Now().Truncate(time.Second)
 	a := &app{Comet: &Comet{cfg: Config{Clock: time.Now}, blocks: &blockStore{stamped: now.Add(time.Hour), counted: time.Now().Add(time.Minute)}}}
 	if a.timely(a.afterLast(creep)) {
@@ -182,7 +205,10 @@ func (c *cluster) skew(nodes ...int) *atomic.Int64 {
 
 // No clock is far off, and nobody lies.
 func TestClocksThatDifferALittleMakeNoDateCreep(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testClocksThatDifferALittleMakeNoDateCreep)
+}
+
+func testClocksThatDifferALittleMakeNoDateCreep(t *testing.T) {
 	c := newCluster(t, 4)
 	for i := range 2 {
 		c.configs[i].Clock = func() time.Time { return time.Now().Add(3 * maxSkew / 4) }
@@ -199,7 +225,10 @@ func TestClocksThatDifferALittleMakeNoDateCreep(t *testing.T) {
 // A reader dates an entry by the block after its own. Here the first is dated a second before its entry was sent, as
 // that of an honest proposer whose clock is slow might be, and the next proposer is faulty too.
 func TestAFaultyProposerCannotDateAnEntryBeforeItWasSent(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAFaultyProposerCannotDateAnEntryBeforeItWasSent)
+}
+
+func testAFaultyProposerCannotDateAnEntryBeforeItWasSent(t *testing.T) {
 	const ms = time.Millisecond
 	for name, test := range map[string]struct {
 		votes [3]time.Duration // the times in the first block's commit, from when the entry was sent
@@ -251,6 +280,10 @@ func TestAFaultyProposerCannotDateAnEntryBeforeItWasSent(t *testing.T) {
 }
 
 func TestOneStaleProposalBlamesNoClock(t *testing.T) {
+	virtual.Test(t, testOneStaleProposalBlamesNoClock)
+}
+
+func testOneStaleProposalBlamesNoClock(t *testing.T) {
 	var said strings.Builder
 	a := &app{Comet: &Comet{cfg: Config{Clock: time.Now, Logger: slog.New(slog.NewTextHandler(&said, nil))}}}
 	for i, refused := range []bool{true, false, true, true, false, true, true, true} {
@@ -269,7 +302,10 @@ func TestOneStaleProposalBlamesNoClock(t *testing.T) {
 }
 
 func TestAClockThatIsBehindSkipsNoBriefing(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAClockThatIsBehindSkipsNoBriefing)
+}
+
+func testAClockThatIsBehindSkipsNoBriefing(t *testing.T) {
 	node := newCluster(t, 4).run().nodes[0]
 	for behind, skips := range map[time.Duration]bool{0: true, time.Hour: false} {
 		if b := newBriefing(node, mark{Last: slot{Height: 1}, Time: time.Now().Add(behind)}); b.over() != skips {

@@ -9,6 +9,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
@@ -46,7 +47,10 @@ func (s script) from(p *peer, k kind, body []byte) {
 }
 
 func TestAProposerSendsEachPartToOnePeer(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAProposerSendsEachPartToOnePeer)
+}
+
+func testAProposerSendsEachPartToOnePeer(t *testing.T) {
 	c := newCluster(t, 4)
 	first := newRoster(c.configs[0]).proposer(0)
 	ready := make(chan struct{})
@@ -71,7 +75,10 @@ func TestAProposerSendsEachPartToOnePeer(t *testing.T) {
 }
 
 func TestAPartIsPulledOncePassedOnAtOnceAndSoughtElsewhereIfWithheld(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAPartIsPulledOncePassedOnAtOnceAndSoughtElsewhereIfWithheld)
+}
+
+func testAPartIsPulledOncePassedOnAtOnceAndSoughtElsewhereIfWithheld(t *testing.T) {
 	s := script{newLiar(t, func(cfg *Config) { cfg.Pace = patience })}
 	peers := fakePeers(s.victim, 3)
 	honest, withholder, child := peers[0], peers[1], peers[2]
@@ -114,7 +121,10 @@ func TestAPartIsPulledOncePassedOnAtOnceAndSoughtElsewhereIfWithheld(t *testing.
 
 // Each of these decodes to the same entries, and so has the same hash.
 func TestEntriesHaveOneEncoding(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testEntriesHaveOneEncoding)
+}
+
+func testEntriesHaveOneEncoding(t *testing.T) {
 	l := newLiar(t)
 	parts, _ := l.makeBlock("entry")
 	raw := appendParts(nil, parts)

@@ -9,6 +9,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
@@ -50,7 +51,10 @@ func (s script) passedOn(round int32) (tallies, votes int) {
 }
 
 func TestATallyIsCountedAndPassedOnInPlaceOfItsVotes(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testATallyIsCountedAndPassedOnInPlaceOfItsVotes)
+}
+
+func testATallyIsCountedAndPassedOnInPlaceOfItsVotes(t *testing.T) {
 	s, block := tellerScript(t, time.Hour)
 	majority := s.majorityFor(0, block)
 	if err := s.tally(turnB, majority...); !errors.Is(err, errJunk) {
@@ -65,7 +69,10 @@ func TestATallyIsCountedAndPassedOnInPlaceOfItsVotes(t *testing.T) {
 }
 
 func TestAForgeryInATallyIsNotCountedAndBlamesNoPeer(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAForgeryInATallyIsNotCountedAndBlamesNoPeer)
+}
+
+func testAForgeryInATallyIsNotCountedAndBlamesNoPeer(t *testing.T) {
 	s, block := tellerScript(t, time.Hour)
 	majority := s.majorityFor(0, block)
 	forged := majority[0].Copy()
@@ -77,7 +84,10 @@ func TestAForgeryInATallyIsNotCountedAndBlamesNoPeer(t *testing.T) {
 
 // The teller may have shown this node votes that it has kept from the rest.
 func TestVotesAreFloodedIfTheirStepDoesNotEnd(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testVotesAreFloodedIfTheirStepDoesNotEnd)
+}
+
+func testVotesAreFloodedIfTheirStepDoesNotEnd(t *testing.T) {
 	s, block := tellerScript(t, time.Millisecond)
 	s.must(s.tally(turnL, s.majorityFor(0, block)[:3]...))
 	s.victim.cast([]*cmtproto.Vote{s.vote(3, prevote, block).ToProto()})
@@ -88,7 +98,10 @@ func TestVotesAreFloodedIfTheirStepDoesNotEnd(t *testing.T) {
 }
 
 func TestATellerFloodsOneTallyOnceItHasAMajority(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testATellerFloodsOneTallyOnceItHasAMajority)
+}
+
+func testATellerFloodsOneTallyOnceItHasAMajority(t *testing.T) {
 	s := script{newLiarAmong(t, 10, func(cfg *Config) { cfg.Pace = time.Hour })}
 	_, block := s.makeBlock("entry")
 	g, at := s.victim.gossip, position{1, 3} // which is its turn
@@ -116,7 +129,10 @@ func TestATellerFloodsOneTallyOnceItHasAMajority(t *testing.T) {
 
 // Each node can reach only its neighbours, so no teller hears from a majority.
 func TestBlocksAreDecidedWhenNoTellerCanBeReached(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testBlocksAreDecidedWhenNoTellerCanBeReached)
+}
+
+func testBlocksAreDecidedWhenNoTellerCanBeReached(t *testing.T) {
 	c := newCluster(t, 13)
 	c.wire()
 	c.run()
@@ -131,7 +147,10 @@ func TestBlocksAreDecidedWhenNoTellerCanBeReached(t *testing.T) {
 
 // Each holder is kept until the height ends, and searched under the gossip's mutex.
 func TestRepeatsToATellerLeaveNothingBehind(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testRepeatsToATellerLeaveNothingBehind)
+}
+
+func testRepeatsToATellerLeaveNothingBehind(t *testing.T) {
 	s, block := tellerScript(t, time.Hour)
 	g, at, link := s.victim.gossip, position{1, 3}, &mesh.Link{} // which is its turn
 	g.mu.Lock()

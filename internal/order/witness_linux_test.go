@@ -3,10 +3,16 @@ package order
 import (
 	"os"
 	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // The whole directory goes back to an image, with the witness in it.
 func TestAWitnessOnADiskConfirmsNothing(t *testing.T) {
+	virtual.Test(t, testAWitnessOnADiskConfirmsNothing)
+}
+
+func testAWitnessOnADiskConfirmsNothing(t *testing.T) {
 	dir := t.TempDir()
 	t.Setenv(witnessVariable, dir)
 	t.Setenv(anywhereVariable, "1")

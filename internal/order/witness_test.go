@@ -17,6 +17,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
@@ -69,7 +70,10 @@ func moveAndReturn(t *testing.T) (c *cluster, decided Block) {
 }
 
 func TestARestoreIntoTheDirectoryThatAValidatorLeftForksNothing(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testARestoreIntoTheDirectoryThatAValidatorLeftForksNothing)
+}
+
+func testARestoreIntoTheDirectoryThatAValidatorLeftForksNothing(t *testing.T) {
 	c, _ := moveAndReturn(t)
 	for i := range 2 {
 		if err := Unconfirm(c.configs[i].Mark); err != nil {
@@ -82,7 +86,10 @@ func TestARestoreIntoTheDirectoryThatAValidatorLeftForksNothing(t *testing.T) {
 
 // Nobody has deleted their marks, or run a restore.
 func TestStartingTheDirectoryThatAValidatorLeftForksNothing(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testStartingTheDirectoryThatAValidatorLeftForksNothing)
+}
+
+func testStartingTheDirectoryThatAValidatorLeftForksNothing(t *testing.T) {
 	c, decided := moveAndReturn(t)
 	c.start(0, 1, 2)
 	if c.goesOn(2) && !c.block(2, decided.Height).Time.Equal(decided.Time) {
@@ -92,7 +99,10 @@ func TestStartingTheDirectoryThatAValidatorLeftForksNothing(t *testing.T) {
 
 // What they have seen outlasts a restart, and an operator's word. With every member there, the log goes on all the same.
 func TestTheDirectoryThatAValidatorLeftWaitsForEveryMember(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testTheDirectoryThatAValidatorLeftWaitsForEveryMember)
+}
+
+func testTheDirectoryThatAValidatorLeftWaitsForEveryMember(t *testing.T) {
 	c, decided := moveAndReturn(t)
 	c.start(0, 1, 2)
 	c.standStill(0, 1)
@@ -124,8 +134,7 @@ func TestOneMachineOfFourThatLacksItsKeysVotesForksNothing(t *testing.T) {
 			return func() { c.disks[0], c.configs[0].Mark = disk, mark }
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.RunParallel(t, name, func(t *testing.T) {
 			c := newCluster(t, 4).run()
 			c.order(c.all()...)
 			c.stop(c.all()...)
@@ -164,7 +173,10 @@ func (c *cluster) snapshot(node int) (rollBack func()) {
 }
 
 func TestAfterARebootALogRestartsWithEveryMemberOrOnTheOperatorsWord(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAfterARebootALogRestartsWithEveryMemberOrOnTheOperatorsWord)
+}
+
+func testAfterARebootALogRestartsWithEveryMemberOrOnTheOperatorsWord(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.order(c.all()...)
 	c.reboot(c.all()...)
@@ -189,8 +201,7 @@ func TestAfterARebootALogRestartsWithEveryMemberOrOnTheOperatorsWord(t *testing.
 func TestOldImagesOfWholeDisksDoNotRestartAnOldLog(t *testing.T) {
 	t.Parallel()
 	for name, rebooted := range map[string]bool{"on rebooted machines": true, "on the same machines": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.RunParallel(t, name, func(t *testing.T) {
 			c := newCluster(t, 4).run()
 			c.order(c.all()...)
 			c.stop(c.all()...)
@@ -223,7 +234,10 @@ func TestOldImagesOfWholeDisksDoNotRestartAnOldLog(t *testing.T) {
 
 // As above, but node 2 is there, with old data. Its mark shows that the log went further, so not every member is at that height.
 func TestANodeThatKnowsOfLaterBlocksDoesNotCompleteARollCall(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testANodeThatKnowsOfLaterBlocksDoesNotCompleteARollCall)
+}
+
+func testANodeThatKnowsOfLaterBlocksDoesNotCompleteARollCall(t *testing.T) {
 	c := newCluster(t, 4).run()
 	c.order(c.all()...)
 	c.stop(c.all()...)
@@ -241,7 +255,10 @@ func TestANodeThatKnowsOfLaterBlocksDoesNotCompleteARollCall(t *testing.T) {
 
 // A mark that shows no vote is that of a founding or a recovery, and so is every image that was made just then.
 func TestAWitnessBarsAMarkFromBeforeTheFirstVote(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAWitnessBarsAMarkFromBeforeTheFirstVote)
+}
+
+func testAWitnessBarsAMarkFromBeforeTheFirstVote(t *testing.T) {
 	for name, past := range map[string]recoveries{"of a founding": nil, "of a recovery": {{Height: 4, Time: time.Now().UTC()}}} {
 		restart := restarts(t)
 		s, first := restart(), int64(1+4*len(past))
@@ -260,7 +277,10 @@ func TestAWitnessBarsAMarkFromBeforeTheFirstVote(t *testing.T) {
 
 // Another user ran the recovery, or the directory was founded elsewhere and then took the place of another network's.
 func TestAWitnessOfAnotherHistoryBarsNobody(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAWitnessOfAnotherHistoryBarsNobody)
+}
+
+func testAWitnessOfAnotherHistoryBarsNobody(t *testing.T) {
 	for name, m := range map[string]mark{
 		"recovered":           {Recoveries: recoveries{{Height: 4, Time: time.Now().UTC()}}},
 		"recovered and voted": {Recoveries: recoveries{{Height: 4, Time: time.Now().UTC()}}, Last: slot{5, 0, prevote}},
@@ -282,7 +302,10 @@ func TestAWitnessOfAnotherHistoryBarsNobody(t *testing.T) {
 
 // By default, systemd empties /dev/shm of a user's files when that user logs out. Anyone can then take the name.
 func TestAWitnessOutlastsItsDirectoryAndWritesInNobodyElses(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAWitnessOutlastsItsDirectoryAndWritesInNobodyElses)
+}
+
+func testAWitnessOutlastsItsDirectoryAndWritesInNobodyElses(t *testing.T) {
 	dir, keys := filepath.Join(t.TempDir(), "memory"), filepath.Join(t.TempDir(), "keys.json")
 	s := restarts(t)()
 	s.witness.file = filepath.Join(dir, "witness")
@@ -342,7 +365,10 @@ func (s script) voteAfter(round int32) (first *cmtproto.Vote) {
 // Nobody who answers is locked. A precommit of nothing in round 0 would fork no log, but be a second
 // signature. So might any vote in round 1, which A could have reached by the precommits of round 0.
 func TestAnImageFromTheHeightOfAHaltSignsNoSlotTwice(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAnImageFromTheHeightOfAHaltSignsNoSlotTwice)
+}
+
+func testAnImageFromTheHeightOfAHaltSignsNoSlotTwice(t *testing.T) {
 	s := newScript(t)
 	answerRollCalls(t, s.member(turnB))
 	s.rollBackALock()
@@ -356,8 +382,7 @@ func TestAnImageFromTheHeightOfAHaltSignsNoSlotTwice(t *testing.T) {
 func TestAnImageFromTheHeightOfAHaltKeepsItsLock(t *testing.T) {
 	t.Parallel()
 	for name, late := range map[string]bool{"B is locked when it answers": false, "B locks after its first answer": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.RunParallel(t, name, func(t *testing.T) {
 			s := newScript(t)
 			var ofB atomic.Pointer[stand]
 			say := func(round int32, held lock) { ofB.Store(&stand{position{1, round}, true, held}) }
@@ -416,7 +441,10 @@ func TestAnImageFromTheHeightOfAHaltKeepsItsLock(t *testing.T) {
 
 // Those that were only killed must leave the rounds too, though too few have voted there.
 func TestALogGoesOnWhenSomeOfItsMachinesHaveRebooted(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testALogGoesOnWhenSomeOfItsMachinesHaveRebooted)
+}
+
+func testALogGoesOnWhenSomeOfItsMachinesHaveRebooted(t *testing.T) {
 	c := newCluster(t, 5).run()
 	for rebooted := range 3 {
 		c.order(c.all()...)
@@ -430,7 +458,10 @@ func TestALogGoesOnWhenSomeOfItsMachinesHaveRebooted(t *testing.T) {
 
 // Its first round comes by the roll call alone, so the others must get its votes in the rounds that it has left.
 func TestANodeThatIsVouchedForAfterLeavingRoundsCastsItsVotesThere(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testANodeThatIsVouchedForAfterLeavingRoundsCastsItsVotesThere)
+}
+
+func testANodeThatIsVouchedForAfterLeavingRoundsCastsItsVotesThere(t *testing.T) {
 	s := newScript(t)
 	takeStands(t, s.member(turnB), func(round int32) stand { return stand{position: position{1, min(round, 1)}, firm: true} })
 	s.rollBackALock()
@@ -443,7 +474,10 @@ func TestANodeThatIsVouchedForAfterLeavingRoundsCastsItsVotesThere(t *testing.T)
 }
 
 func TestANodeLeavesARoundOnlyAfterMoreThanTheLiars(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testANodeLeavesARoundOnlyAfterMoreThanTheLiars)
+}
+
+func testANodeLeavesARoundOnlyAfterMoreThanTheLiars(t *testing.T) {
 	s, _ := lockedScript(t, plainPolka)
 	ask := func(turn int64) {
 		cfg := s.member(turn)
@@ -465,7 +499,10 @@ func TestANodeLeavesARoundOnlyAfterMoreThanTheLiars(t *testing.T) {
 
 // A member claims a lock that no polka bears out, and later answers truly. Its turn is far off, so nothing but the roll call asks it.
 func TestALieInARollCallDoesNotOutlastItsLiar(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testALieInARollCallDoesNotOutlastItsLiar)
+}
+
+func testALieInARollCallDoesNotOutlastItsLiar(t *testing.T) {
 	c := newCluster(t, 7)
 	liar := newRoster(c.configs[0]).proposer(position{height: 1}.turn() + lookahead + 2)
 	honest := slices.Delete(c.all(), liar, liar+1)
@@ -490,7 +527,10 @@ func TestALieInARollCallDoesNotOutlastItsLiar(t *testing.T) {
 // Two nodes finish their first roll call a round late, and so may not vote in the round in which the other four do. Those are
 // too few without the last member, which answers but never votes. And the two are too few to be followed on their word.
 func TestRebootedNodesFollowTwoThatMustSkipTheirRound(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testRebootedNodesFollowTwoThatMustSkipTheirRound)
+}
+
+func testRebootedNodesFollowTwoThatMustSkipTheirRound(t *testing.T) {
 	c := newCluster(t, 7)
 	proposer := func(round int32) int { return newRoster(c.configs[0]).proposer(position{1, round}.turn()) }
 	mute, late := proposer(2), []int{proposer(0), proposer(1)} // Those whose turns are coming are asked anyway.
@@ -510,7 +550,10 @@ func TestRebootedNodesFollowTwoThatMustSkipTheirRound(t *testing.T) {
 
 // The question that follows may be lost, and the roll call asks again only those of whom it has no stand.
 func TestAStandThatWasLeftCountsNoLonger(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAStandThatWasLeftCountsNoLonger)
+}
+
+func testAStandThatWasLeftCountsNoLonger(t *testing.T) {
 	c := newCluster(t, 4)
 	c.start(0)
 	courier, here := c.nodes[0].courier, position{height: 1}
@@ -528,7 +571,10 @@ func TestAStandThatWasLeftCountsNoLonger(t *testing.T) {
 
 // It may have signed anything in the rounds before.
 func TestARebootedNodeSignsNothingBeforeItsFreshRound(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testARebootedNodeSignsNothingBeforeItsFreshRound)
+}
+
+func testARebootedNodeSignsNothingBeforeItsFreshRound(t *testing.T) {
 	restart := restarts(t)
 	os.Remove(restart().witness.file)
 	s := restart()
@@ -604,7 +650,10 @@ func TestImagesFromJustBeforeAHaltSignNothingTwice(t *testing.T) {
 
 // A restored node may be killed at any step of writing its first mark.
 func TestAFirstMarkIsNeverOnDiskWithoutItsWitness(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAFirstMarkIsNeverOnDiskWithoutItsWitness)
+}
+
+func testAFirstMarkIsNeverOnDiskWithoutItsWitness(t *testing.T) {
 	restart := restarts(t)
 	if err := os.Remove(restart().cfg.Mark); err != nil {
 		t.Fatal(err)
@@ -622,7 +671,10 @@ func TestAFirstMarkIsNeverOnDiskWithoutItsWitness(t *testing.T) {
 
 // A logout clears the witnesses while the log has halted, so no vote brings them back.
 func TestARunningNodePutsBackAWitnessThatWasClearedAway(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testARunningNodePutsBackAWitnessThatWasClearedAway)
+}
+
+func testARunningNodePutsBackAWitnessThatWasClearedAway(t *testing.T) {
 	restart := restarts(t)
 	s := restart()
 	s.clearAbove(4)

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 type recovered struct{ history }
@@ -14,6 +16,10 @@ type recovered struct{ history }
 func (recovered) Unbroken(string) error { return PerhapsUndone(0) }
 
 func TestAHookWaitsForItsReplayAfterARecoveryThatItWasNotSpared(t *testing.T) {
+	virtual.Test(t, testAHookWaitsForItsReplayAfterARecoveryThatItWasNotSpared)
+}
+
+func testAHookWaitsForItsReplayAfterARecoveryThatItWasNotSpared(t *testing.T) {
 	const lossy, whole = false, true
 	for _, story := range []struct {
 		recoveries     []bool
@@ -62,6 +68,10 @@ func TestAHookWaitsForItsReplayAfterARecoveryThatItWasNotSpared(t *testing.T) {
 }
 
 func TestAReplayThatFailedTakesAHookPastOnlyTheRecoveriesBeforeIt(t *testing.T) {
+	virtual.Test(t, testAReplayThatFailedTakesAHookPastOnlyTheRecoveriesBeforeIt)
+}
+
+func testAReplayThatFailedTakesAHookPastOnlyTheRecoveriesBeforeIt(t *testing.T) {
 	first, second := time.Unix(1, 0), time.Unix(2, 0)
 	for _, story := range []struct {
 		arrives, recoversAgain, spared bool

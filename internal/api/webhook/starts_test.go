@@ -13,6 +13,10 @@ import (
 )
 
 func TestAnOldFileUndoesNoNewStart(t *testing.T) {
+	virtual.Test(t, testAnOldFileUndoesNoNewStart)
+}
+
+func testAnOldFileUndoesNoNewStart(t *testing.T) {
 	for _, how := range []string{"replayed", "made anew"} {
 		var posted sync.Map
 		web := virtual.Server(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { posted.Store(r.Header.Get("webhook-id"), true) }))
@@ -41,6 +45,10 @@ func TestAnOldFileUndoesNoNewStart(t *testing.T) {
 }
 
 func TestAReplayThatFailedIsMadeOrGivenUpOnceTheLedgerAnswers(t *testing.T) {
+	virtual.Test(t, testAReplayThatFailedIsMadeOrGivenUpOnceTheLedgerAnswers)
+}
+
+func testAReplayThatFailedIsMadeOrGivenUpOnceTheLedgerAnswers(t *testing.T) {
 	for _, story := range []struct {
 		restarts, arrives bool // before the ledger answers
 		want              string
@@ -77,6 +85,10 @@ func TestAReplayThatFailedIsMadeOrGivenUpOnceTheLedgerAnswers(t *testing.T) {
 
 // Another note would change the serial, and so refuse its owner's next change.
 func TestAReplayThatSucceededLeavesNothingToSettle(t *testing.T) {
+	virtual.Test(t, testAReplayThatSucceededLeavesNothingToSettle)
+}
+
+func testAReplayThatSucceededLeavesNothingToSettle(t *testing.T) {
 	b := reopen(t, filepath.Join(t.TempDir(), "webhooks.json"))
 	first := set(t, b, "")
 	if _, err := b.Replay(t.Context(), "acme", "books", "2", nil); errors.Join(first, err) != nil || b.unsettledApps() != nil {

@@ -161,6 +161,10 @@ func until(done func() bool) {
 }
 
 func TestARetrySurvivesARestartAndHoldsUpNobodyElse(t *testing.T) {
+	virtual.Test(t, testARetrySurvivesARestartAndHoldsUpNobodyElse)
+}
+
+func testARetrySurvivesARestartAndHoldsUpNobodyElse(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	b, stop := run(t, file, Config{AllowPrivate: true}, three)
 	var mended atomic.Bool
@@ -192,6 +196,10 @@ func TestARetrySurvivesARestartAndHoldsUpNobodyElse(t *testing.T) {
 }
 
 func TestAnOldFileIsHeldAgainstTheLedger(t *testing.T) {
+	virtual.Test(t, testAnOldFileIsHeldAgainstTheLedger)
+}
+
+func testAnOldFileIsHeldAgainstTheLedger(t *testing.T) {
 	file, cfg := filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}
 	ledger := ledgerOf(file)
 	var posts atomic.Int64
@@ -269,7 +277,7 @@ func goesOn(t *testing.T, file string) bool {
 func TestAChangeThatSucceedsIsTheLastWord(t *testing.T) {
 	for i := range 8 {
 		removal, restart, overrun := i&1 > 0, i&2 > 0, i&4 > 0
-		t.Run(fmt.Sprintf("removal=%t,restart=%t,overrun=%t", removal, restart, overrun), func(t *testing.T) {
+		virtual.Run(t, fmt.Sprintf("removal=%t,restart=%t,overrun=%t", removal, restart, overrun), func(t *testing.T) {
 			file := filepath.Join(t.TempDir(), "webhooks.json")
 			b, ledger := reopen(t, file), ledgerOf(file)
 			first := set(t, b, "wanted")
@@ -297,6 +305,10 @@ func TestAChangeThatSucceedsIsTheLastWord(t *testing.T) {
 }
 
 func TestARemovalOutranksTheNotesThatARecoveryGaveUp(t *testing.T) {
+	virtual.Test(t, testARemovalOutranksTheNotesThatARecoveryGaveUp)
+}
+
+func testARemovalOutranksTheNotesThatARecoveryGaveUp(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	b, ledger := reopen(t, file), ledgerOf(file)
 	err := set(t, b, "first")
@@ -313,6 +325,10 @@ func TestARemovalOutranksTheNotesThatARecoveryGaveUp(t *testing.T) {
 }
 
 func TestAHookThatItsReceiverRemovedStaysRemoved(t *testing.T) {
+	virtual.Test(t, testAHookThatItsReceiverRemovedStaysRemoved)
+}
+
+func testAHookThatItsReceiverRemovedStaysRemoved(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	receive(t, reopen(t, file), "books", func(string, *http.Request) int { return 410 })
 	backup, _ := os.ReadFile(file)
@@ -326,6 +342,10 @@ func TestAHookThatItsReceiverRemovedStaysRemoved(t *testing.T) {
 }
 
 func TestAHookThatWaitsForTheLedgerSaysSo(t *testing.T) {
+	virtual.Test(t, testAHookThatWaitsForTheLedgerSaysSo)
+}
+
+func testAHookThatWaitsForTheLedgerSaysSo(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	if err := set(t, reopen(t, file), ""); err != nil {
 		t.Fatal(err)
@@ -343,6 +363,10 @@ func TestAHookThatWaitsForTheLedgerSaysSo(t *testing.T) {
 
 // The move should be made or not, and either way the hook should go on.
 func TestAChangeThatFailsStopsNoHook(t *testing.T) {
+	virtual.Test(t, testAChangeThatFailsStopsNoHook)
+}
+
+func testAChangeThatFailsStopsNoHook(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	b, ledger := reopen(t, file), ledgerOf(file)
 	first := set(t, b, "old")
@@ -359,6 +383,10 @@ func TestAChangeThatFailsStopsNoHook(t *testing.T) {
 
 // The copy comes while the first is being noted, or after a restart.
 func TestOfTwoChangesThatFollowOneSerialOnlyOneIsMade(t *testing.T) {
+	virtual.Test(t, testOfTwoChangesThatFollowOneSerialOnlyOneIsMade)
+}
+
+func testOfTwoChangesThatFollowOneSerialOnlyOneIsMade(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	b := reopen(t, file)
 	if err := set(t, b, "old"); err != nil {
@@ -384,7 +412,7 @@ func TestOfTwoChangesThatFollowOneSerialOnlyOneIsMade(t *testing.T) {
 func TestTheLedgerDecidesAChangeThatFailed(t *testing.T) {
 	for i := range 6 {
 		arrives, restart := i/2, i%2 > 0
-		t.Run(fmt.Sprintf("arrives=%d,restart=%t", arrives, restart), func(t *testing.T) {
+		virtual.Run(t, fmt.Sprintf("arrives=%d,restart=%t", arrives, restart), func(t *testing.T) {
 			file := filepath.Join(t.TempDir(), "webhooks.json")
 			b, ledger := reopen(t, file), ledgerOf(file)
 			first := set(t, b, "old")
@@ -421,7 +449,7 @@ func TestTheLedgerDecidesAChangeThatFailed(t *testing.T) {
 func TestAReplayWhileAChangeIsPendingKeepsItsCursor(t *testing.T) {
 	for i := range 4 {
 		arrives, restart := i/2 > 0, i%2 > 0
-		t.Run(fmt.Sprintf("arrives=%t,restart=%t", arrives, restart), func(t *testing.T) {
+		virtual.Run(t, fmt.Sprintf("arrives=%t,restart=%t", arrives, restart), func(t *testing.T) {
 			file := filepath.Join(t.TempDir(), "webhooks.json")
 			b, ledger := reopen(t, file), ledgerOf(file)
 			first := set(t, b, "old")
@@ -456,6 +484,10 @@ func TestAReplayWhileAChangeIsPendingKeepsItsCursor(t *testing.T) {
 }
 
 func TestARemovalThatFailedIsMadeAtOnceOrNever(t *testing.T) {
+	virtual.Test(t, testARemovalThatFailedIsMadeAtOnceOrNever)
+}
+
+func testARemovalThatFailedIsMadeAtOnceOrNever(t *testing.T) {
 	for _, arrives := range []bool{true, false} {
 		file := filepath.Join(t.TempDir(), "webhooks.json")
 		b, ledger := reopen(t, file), ledgerOf(file)
@@ -480,6 +512,10 @@ func TestARemovalThatFailedIsMadeAtOnceOrNever(t *testing.T) {
 
 // The backup has the change as pending, and cannot tell that it succeeded.
 func TestABackupFromTheMiddleOfAChangePostsToNoOldURL(t *testing.T) {
+	virtual.Test(t, testABackupFromTheMiddleOfAChangePostsToNoOldURL)
+}
+
+func testABackupFromTheMiddleOfAChangePostsToNoOldURL(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	b, ledger := reopen(t, file), ledgerOf(file)
 	first := set(t, b, "old")
@@ -499,6 +535,10 @@ func TestABackupFromTheMiddleOfAChangePostsToNoOldURL(t *testing.T) {
 }
 
 func TestAStopJustAfterA410ForgetsNothing(t *testing.T) {
+	virtual.Test(t, testAStopJustAfterA410ForgetsNothing)
+}
+
+func testAStopJustAfterA410ForgetsNothing(t *testing.T) {
 	file, cfg := filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}
 	ledger, limit := ledgerOf(file), time.Now().Add(20*time.Second)
 	var posts atomic.Int64
@@ -529,6 +569,10 @@ func answer410(t *testing.T, b *Board) {
 
 // Its cursor is then the one that its owner names, even if the call fails at first. A move that began before the 410 keeps the old one.
 func TestAHookThatIsSetJustAfterIts410IsNew(t *testing.T) {
+	virtual.Test(t, testAHookThatIsSetJustAfterIts410IsNew)
+}
+
+func testAHookThatIsSetJustAfterIts410IsNew(t *testing.T) {
 	for _, story := range []struct {
 		path          string
 		failed, moved bool // a try fails after the 410, or before it; its note arrives late
@@ -559,6 +603,10 @@ func TestAHookThatIsSetJustAfterIts410IsNew(t *testing.T) {
 }
 
 func TestAHookCannotBeReplayedJustAfterIts410(t *testing.T) {
+	virtual.Test(t, testAHookCannotBeReplayedJustAfterIts410)
+}
+
+func testAHookCannotBeReplayedJustAfterIts410(t *testing.T) {
 	b := reopen(t, filepath.Join(t.TempDir(), "webhooks.json"))
 	first := set(t, b, "")
 	answer410(t, b)
@@ -568,6 +616,10 @@ func TestAHookCannotBeReplayedJustAfterIts410(t *testing.T) {
 }
 
 func TestEitherFileOfTheHooksMayBeLost(t *testing.T) {
+	virtual.Test(t, testEitherFileOfTheHooksMayBeLost)
+}
+
+func testEitherFileOfTheHooksMayBeLost(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	b, stop := run(t, file, Config{AllowPrivate: true}, three)
 	receive(t, b, "books", func(string, *http.Request) int { return 200 })
@@ -583,6 +635,10 @@ func TestEitherFileOfTheHooksMayBeLost(t *testing.T) {
 }
 
 func TestNoFlippedBitChangesAHook(t *testing.T) {
+	virtual.Test(t, testNoFlippedBitChangesAHook)
+}
+
+func testNoFlippedBitChangesAHook(t *testing.T) {
 	file, logger := filepath.Join(t.TempDir(), "webhooks.json"), slog.New(slog.DiscardHandler)
 	b, stop := run(t, file, Config{AllowPrivate: true}, three)
 	receive(t, b, "books", func(string, *http.Request) int { return 200 })
@@ -613,6 +669,10 @@ func TestNoFlippedBitChangesAHook(t *testing.T) {
 }
 
 func TestAHookCannotReachTheOperatorsNetwork(t *testing.T) {
+	virtual.Test(t, testAHookCannotReachTheOperatorsNetwork)
+}
+
+func testAHookCannotReachTheOperatorsNetwork(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{}, three)
 	for _, url := range []string{"http://127.0.0.1/", "http://169.254.169.254/", "http://[::1]/", "http://db.internal/", "file:///etc/passwd"} {
 		if _, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: "h", URL: url, Secret: secret}, nil); err == nil {
@@ -627,6 +687,10 @@ func TestAHookCannotReachTheOperatorsNetwork(t *testing.T) {
 }
 
 func TestAnApplicationHasOnlySoManyHooks(t *testing.T) {
+	virtual.Test(t, testAnApplicationHasOnlySoManyHooks)
+}
+
+func testAnApplicationHasOnlySoManyHooks(t *testing.T) {
 	b, stop := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, three)
 	stop()
 	for i := range maxPerApp + 1 {
@@ -640,6 +704,10 @@ func TestAnApplicationHasOnlySoManyHooks(t *testing.T) {
 }
 
 func TestContractsGoSideBySideAndEachInOrder(t *testing.T) {
+	virtual.Test(t, testContractsGoSideBySideAndEachInOrder)
+}
+
+func testContractsGoSideBySideAndEachInOrder(t *testing.T) {
 	const contracts = 40
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, history{10 * contracts, contracts})
 	var mu sync.Mutex
@@ -664,6 +732,10 @@ func TestContractsGoSideBySideAndEachInOrder(t *testing.T) {
 }
 
 func TestRefusedContractsHoldUpNoOther(t *testing.T) {
+	virtual.Test(t, testRefusedContractsHoldUpNoOther)
+}
+
+func testRefusedContractsHoldUpNoOther(t *testing.T) {
 	const contracts = 8 * maxPosting
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, history{contracts, contracts})
 	taken := make(chan struct{}, 1)
@@ -685,6 +757,10 @@ func TestRefusedContractsHoldUpNoOther(t *testing.T) {
 }
 
 func TestAReplaySendsEventsAgain(t *testing.T) {
+	virtual.Test(t, testAReplaySendsEventsAgain)
+}
+
+func testAReplaySendsEventsAgain(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, three)
 	taken := make(chan string, 10)
 	receive(t, b, "books", func(id string, _ *http.Request) int { taken <- id; return 200 })
@@ -699,6 +775,10 @@ func TestAReplaySendsEventsAgain(t *testing.T) {
 }
 
 func TestTroubleDoesNotDescribeTheOperatorsNetwork(t *testing.T) {
+	virtual.Test(t, testTroubleDoesNotDescribeTheOperatorsNetwork)
+}
+
+func testTroubleDoesNotDescribeTheOperatorsNetwork(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{Proxy: "http://127.0.0.1:1"}, three)
 	b.Set(t.Context(), "acme", nil, client.Webhook{Name: "books", URL: "http://insurer.example/", Secret: secret}, nil)
 	until(func() bool { return b.Status("acme", "books").Trouble != nil })
@@ -736,6 +816,10 @@ func (g gapped) Next(ctx context.Context, app string, payers []string, withNotic
 }
 
 func TestAHooksPlaceDoesNotPassAGapUntilItsReceiverIsTold(t *testing.T) {
+	virtual.Test(t, testAHooksPlaceDoesNotPassAGapUntilItsReceiverIsTold)
+}
+
+func testAHooksPlaceDoesNotPassAGapUntilItsReceiverIsTold(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, gapped{three})
 	var places []string
 	receive(t, b, "books", func(string, *http.Request) int {
@@ -752,6 +836,10 @@ func TestAHooksPlaceDoesNotPassAGapUntilItsReceiverIsTold(t *testing.T) {
 
 // To be told would have it replay, and get its results twice for nothing.
 func TestAHookThatTakesOnlyResultsHasMissedNothing(t *testing.T) {
+	virtual.Test(t, testAHookThatTakesOnlyResultsHasMissedNothing)
+}
+
+func testAHookThatTakesOnlyResultsHasMissedNothing(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, gapped{three})
 	posted := make(chan client.WebhookEvent, 1)
 	receiver := virtual.Server(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
@@ -772,6 +860,10 @@ func TestAHookThatTakesOnlyResultsHasMissedNothing(t *testing.T) {
 }
 
 func TestABusyReceiverIsLeftAloneForItsRetryAfter(t *testing.T) {
+	virtual.Test(t, testABusyReceiverIsLeftAloneForItsRetryAfter)
+}
+
+func testABusyReceiverIsLeftAloneForItsRetryAfter(t *testing.T) {
 	const events = 2 * (maxPosting + maxBorrowed)
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, history{events, events})
 	var early atomic.Int32
@@ -794,6 +886,10 @@ func TestABusyReceiverIsLeftAloneForItsRetryAfter(t *testing.T) {
 }
 
 func TestHungReceiversTakeOnlyTheSocketsThatTheNodeCanSpare(t *testing.T) {
+	virtual.Test(t, testHungReceiversTakeOnlyTheSocketsThatTheNodeCanSpare)
+}
+
+func testHungReceiversTakeOnlyTheSocketsThatTheNodeCanSpare(t *testing.T) {
 	const sockets = 384 // of a process that may open 1,024 files
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	b, err := Open(file, Config{AllowPrivate: true, Dial: virtual.Dialer(t)}, sockets, ledgerOf(file), slog.New(slog.DiscardHandler))
