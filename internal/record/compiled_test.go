@@ -91,13 +91,16 @@ func TestCompiledEncodingsAreTheLibrarys(t *testing.T) {
 	}
 }
 
-func TestWhatEveryQuestionLeavesIsEncodedWithoutAllocating(t *testing.T) {
+// BenchmarkBudgetOfEncoding fails if what every question leaves is encoded with any allocation. scripts/check runs it.
+func BenchmarkBudgetOfEncoding(b *testing.B) {
 	random, buffer := rand.New(rand.NewPCG(3, 4)), make([]byte, 0, 1<<20)
-	for _, v := range []any{new(record.Statement), new(record.Notice), new(certificate.Question)} {
-		for range 50 {
-			scramble(reflect.ValueOf(v).Elem(), random, 0)
-			if n := testing.AllocsPerRun(3, func() { record.AppendEncoded(buffer, v) }); n > 0 {
-				t.Fatalf("a %T takes %v allocations; is one of its structs embedded, or not tagged toarray?", v, n)
+	for b.Loop() {
+		for _, v := range []any{new(record.Statement), new(record.Notice), new(certificate.Question)} {
+			for range 50 {
+				scramble(reflect.ValueOf(v).Elem(), random, 0)
+				if n := testing.AllocsPerRun(3, func() { record.AppendEncoded(buffer, v) }); n > 0 {
+					b.Fatalf("a %T takes %v allocations; is one of its structs embedded, or not tagged toarray?", v, n)
+				}
 			}
 		}
 	}

@@ -315,14 +315,18 @@ func densePage() []byte {
 		`</main><div id="comments">` + strings.Repeat(`<div class="entry"><b>reader</b><p>Typical, and nobody will be held to account for any of it, as ever.</p></div>`, 28) + `</div>`)
 }
 
-func TestExtractionAllocatesNothingForEachElement(t *testing.T) {
+// BenchmarkBudgetOfExtraction fails if extraction allocates for each element. scripts/check runs it.
+func BenchmarkBudgetOfExtraction(b *testing.B) {
 	const most = 120
 	page, fewest := densePage(), math.Inf(1)
-	for range 20 { // A pool may drop its buffers at any time.
-		fewest = min(fewest, testing.AllocsPerRun(1, func() { extract(page, "text/html; charset=utf-8") }))
+	for b.Loop() {
+		for range 20 { // A pool may drop its buffers at any time.
+			fewest = min(fewest, testing.AllocsPerRun(1, func() { extract(page, "text/html; charset=utf-8") }))
+		}
 	}
+	b.ReportMetric(fewest, "allocs")
 	if fewest > most {
-		t.Errorf("a page of over 200 elements takes %v allocations", fewest)
+		b.Errorf("a page of over 200 elements takes %v allocations", fewest)
 	}
 }
 
