@@ -184,7 +184,7 @@ func TestWhatAKeyWasRefusedStaysRefusedOnceItIsTheHolders(t *testing.T) {
 			return c.Move(t.Context(), "held", "early", client.Move{Holder: last})
 		},
 	} {
-		virtual.Run(t, name, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			n := replaceHolderKey(t)
 			next, token := client.NewHolder()
 			liar, sendAgain := n.eavesdropper()

@@ -191,10 +191,6 @@ func (b heldHistory) HistoryOf(app string, after uint64, limit int) ([]api.Ended
 }
 
 func TestOneApplicationsStreamsTakeOnlyTheirShareOfANode(t *testing.T) {
-	virtual.Test(t, testOneApplicationsStreamsTakeOnlyTheirShareOfANode)
-}
-
-func testOneApplicationsStreamsTakeOnlyTheirShareOfANode(t *testing.T) {
 	const streams = 100
 	n := newNetwork(t)
 	rival := n.enrol("rival")

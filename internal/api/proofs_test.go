@@ -215,10 +215,6 @@ func testALiarCannotPassOffAnOldProofAsNews(t *testing.T) {
 }
 
 func TestOneNodeOfManyProvesARefusal(t *testing.T) {
-	virtual.Test(t, testOneNodeOfManyProvesARefusal)
-}
-
-func testOneNodeOfManyProvesARefusal(t *testing.T) {
 	n := newNetwork(t)
 	c, id := n.crowd(), n.ask("k")
 	refused := func(code client.Code, err error) *client.Problem {

@@ -19,7 +19,6 @@ import (
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -231,7 +230,7 @@ func TestEveryRouteServesItsOwnCallersAndNoOthers(t *testing.T) {
 	for path, methods := range doc.Paths {
 		for method := range methods {
 			route := strings.ToUpper(method) + " " + path
-			virtual.Run(t, route, func(t *testing.T) {
+			t.Run(route, func(t *testing.T) {
 				s := shared
 				if _, listed := rights[route]; !listed {
 					t.Fatal("it has no row in rights")

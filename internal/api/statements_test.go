@@ -285,7 +285,7 @@ func TestAReplayedErasureDestroysNoLaterReason(t *testing.T) {
 		return bytes.Contains(kept, []byte(words))
 	}
 
-	virtual.Run(t, "at a keeper", func(t *testing.T) {
+	t.Run("at a keeper", func(t *testing.T) {
 		dir, rules := restart(t)
 		k := keeper.New(0, dir, rules, nil, quiet)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -295,7 +295,7 @@ func TestAReplayedErasureDestroysNoLaterReason(t *testing.T) {
 			t.Error("nobody erased the reason, and its keeper has destroyed it")
 		}
 	})
-	virtual.Run(t, "at one that has left", func(t *testing.T) {
+	t.Run("at one that has left", func(t *testing.T) {
 		dir, rules := restart(t)
 		heirs := t.TempDir()
 		heir := keeper.New(1, heirs, api.Rules(n.config.Network, n.nodes[1]), nil, quiet)

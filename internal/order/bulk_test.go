@@ -89,10 +89,7 @@ func checkLargeRemains(cfg Config, fs vfs.FS, promised int64) error {
 }
 
 func TestPowerLossAtEachWriteKeepsLargeBlocks(t *testing.T) {
-	virtual.Parallel(t, testPowerLossAtEachWriteKeepsLargeBlocks)
-}
-
-func testPowerLossAtEachWriteKeepsLargeBlocks(t *testing.T) {
+	t.Parallel()
 	var mu sync.Mutex
 	var promised atomic.Int64
 	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
@@ -113,10 +110,7 @@ func testPowerLossAtEachWriteKeepsLargeBlocks(t *testing.T) {
 }
 
 func TestADiskThatFillsWithLargeBlocksSaysSo(t *testing.T) {
-	virtual.Parallel(t, testADiskThatFillsWithLargeBlocksSaysSo)
-}
-
-func testADiskThatFillsWithLargeBlocksSaysSo(t *testing.T) {
+	t.Parallel()
 	for room := int64(0); ; room++ {
 		var writes, promised atomic.Int64
 		disk := vfs.NewCrashableMem()

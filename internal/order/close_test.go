@@ -6,8 +6,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // finish returns what f does, and fails the test if f never returns.
@@ -27,10 +25,7 @@ func finish(t *testing.T, what string, f func() error) error {
 // Consensus is held in a step until Close has gone as far as it can. The step
 // then sets more timeouts than the timer's queue holds, as if that were full.
 func TestTheLastStepBeforeACloseCanSetItsTimeouts(t *testing.T) {
-	virtual.Parallel(t, testTheLastStepBeforeACloseCanSetItsTimeouts)
-}
-
-func testTheLastStepBeforeACloseCanSetItsTimeouts(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 1)
 	var hold atomic.Pointer[Comet]
 	c.configs[0].Proposed = func(Block) {
@@ -55,10 +50,7 @@ func testTheLastStepBeforeACloseCanSetItsTimeouts(t *testing.T) {
 }
 
 func TestNobodyWaitsForAConsensusThatHasFailed(t *testing.T) {
-	virtual.Parallel(t, testNobodyWaitsForAConsensusThatHasFailed)
-}
-
-func testNobodyWaitsForAConsensusThatHasFailed(t *testing.T) {
+	t.Parallel()
 	l := newLiar(t)
 	l.nodes[l.victim.cfg.Self] = nil
 	defer l.victim.Close() // It fails too, but returns.

@@ -17,16 +17,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
-	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // Whatever befalls a file, the disk gives each block as it was written or not at
 // all. It never fails in a way that its owner would take for a disk that is full.
 func TestDamageToAnyFileOfTheLogIsCalledDamage(t *testing.T) {
-	virtual.Test(t, testDamageToAnyFileOfTheLogIsCalledDamage)
-}
-
-func testDamageToAnyFileOfTheLogIsCalledDamage(t *testing.T) {
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -87,10 +82,6 @@ func testDamageToAnyFileOfTheLogIsCalledDamage(t *testing.T) {
 // One read fails as the log is opened, at each read in turn. The log must not start, or else know where its blocks begin.
 // If it believes that they begin at 1, the first look at a pruned one has it thrown away as damaged.
 func TestAFailedReadAtTheStartIsNotSwallowed(t *testing.T) {
-	virtual.Test(t, testAFailedReadAtTheStartIsNotSwallowed)
-}
-
-func testAFailedReadAtTheStartIsNotSwallowed(t *testing.T) {
 	cfg, fs := Config{Dir: "/log", Logger: slog.New(slog.DiscardHandler), Watch: unwatched{}}, vfs.NewCrashableMem()
 	d, err := openDisk(cfg, fs)
 	if err != nil {

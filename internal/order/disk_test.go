@@ -80,10 +80,7 @@ func checkRemains(fs vfs.FS, promised int64) error {
 // The power fails just before each write in turn, and keeps none, half or all
 // of what was not synced.
 func TestPowerLossAtEachWriteKeepsWhatWasPromised(t *testing.T) {
-	virtual.Parallel(t, testPowerLossAtEachWriteKeepsWhatWasPromised)
-}
-
-func testPowerLossAtEachWriteKeepsWhatWasPromised(t *testing.T) {
+	t.Parallel()
 	type crash struct {
 		disk     vfs.FS
 		promised int64
@@ -140,10 +137,7 @@ func testPruningFreesTheDisk(t *testing.T) {
 }
 
 func TestADiskThatFillsAtEachWriteSaysSo(t *testing.T) {
-	virtual.Parallel(t, testADiskThatFillsAtEachWriteSaysSo)
-}
-
-func testADiskThatFillsAtEachWriteSaysSo(t *testing.T) {
+	t.Parallel()
 	for room := int64(0); ; room++ {
 		var writes, promised atomic.Int64
 		disk := vfs.NewCrashableMem()
@@ -168,10 +162,6 @@ func testADiskThatFillsAtEachWriteSaysSo(t *testing.T) {
 
 // The disk has room for the log, and none for the copy that a backup makes of its newest files.
 func TestABackupThatFindsNoRoomReturns(t *testing.T) {
-	virtual.Test(t, testABackupThatFindsNoRoomReturns)
-}
-
-func testABackupThatFindsNoRoomReturns(t *testing.T) {
 	c := newCluster(t, 4)
 	c.disks[0] = errorfs.Wrap(c.disks[0], errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "staging") {

@@ -117,7 +117,8 @@ func (c *cluster) goesOn(nodes ...int) bool {
 func TestAHandoverWithoutItsBlockDoesNotHaltTheLog(t *testing.T) {
 	t.Parallel()
 	for name, tell := range map[string]bool{"control": false, "the liar shows the handover": true} {
-		virtual.RunParallel(t, name, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			c := strandAChange(t, tell)
 			if c.goesOn(1, 2, 3) {
 				return

@@ -198,10 +198,7 @@ func testADoubleVoterCannotHideAPolka(t *testing.T) {
 }
 
 func TestAFloodOfForgedVotesIsCutShort(t *testing.T) {
-	virtual.Parallel(t, testAFloodOfForgedVotesIsCutShort)
-}
-
-func testAFloodOfForgedVotesIsCutShort(t *testing.T) {
+	t.Parallel()
 	l := newLiar(t)
 	for range 1000 {
 		v := l.vote(1, cmtproto.PrevoteType, types.BlockID{})

@@ -102,7 +102,8 @@ func TestJunkGetsItsSenderBanned(t *testing.T) {
 		"a frame for another service": newFrame(kindOffer, at, nil),
 		"half a header":               frame{byte(kindVote), 0},
 	} {
-		virtual.RunParallel(t, name, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			silence := silences{slog.DiscardHandler, make(chan struct{}, 1)}
 			l := newLiar(t, func(cfg *Config) { cfg.Logger = slog.New(silence) })
 			l.victim.conduct.halted = func() bool { return false } // It has no peers to make blocks with.

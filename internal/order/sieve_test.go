@@ -233,10 +233,7 @@ func testSeamConsensusAsksOurKeysAboutEveryVote(t *testing.T) {
 }
 
 func TestSeamALastCommitIsStillCheckedWhole(t *testing.T) {
-	virtual.Parallel(t, testSeamALastCommitIsStillCheckedWhole)
-}
-
-func testSeamALastCommitIsStillCheckedWhole(t *testing.T) {
+	t.Parallel()
 	s := newScript(t)
 	parts, commit := s.decide("entry")
 	s.must(s.tell(kindDecided, position{height: 1}, encodeDecided(parts, commit)))

@@ -98,10 +98,7 @@ func testVotesAreFloodedIfTheirStepDoesNotEnd(t *testing.T) {
 }
 
 func TestATellerFloodsOneTallyOnceItHasAMajority(t *testing.T) {
-	virtual.Parallel(t, testATellerFloodsOneTallyOnceItHasAMajority)
-}
-
-func testATellerFloodsOneTallyOnceItHasAMajority(t *testing.T) {
+	t.Parallel()
 	s := script{newLiarAmong(t, 10, func(cfg *Config) { cfg.Pace = time.Hour })}
 	_, block := s.makeBlock("entry")
 	g, at := s.victim.gossip, position{1, 3} // which is its turn

@@ -169,9 +169,9 @@ func (l *turncoat) goesOn(within time.Duration) bool {
 // The proposer sends one member another encoding of its block than the rest, with the same hash, and votes like them.
 func TestOneBlockInTwoEncodingsStopsNoHonestNode(t *testing.T) {
 	t.Parallel()
-	virtual.Run(t, "control, one encoding", func(t *testing.T) { proposeTwoEncodings(t, encodePlainly) })
-	virtual.Run(t, "the header last", func(t *testing.T) { proposeTwoEncodings(t, encodeHeaderLast) })
-	virtual.Run(t, "another round in the last commit", func(t *testing.T) { proposeTwoEncodings(t, encodeAnotherRound) })
+	t.Run("control, one encoding", func(t *testing.T) { proposeTwoEncodings(t, encodePlainly) })
+	t.Run("the header last", func(t *testing.T) { proposeTwoEncodings(t, encodeHeaderLast) })
+	t.Run("another round in the last commit", func(t *testing.T) { proposeTwoEncodings(t, encodeAnotherRound) })
 }
 
 func proposeTwoEncodings(t *testing.T, forVictim func(*cmtproto.Block) []byte) {
@@ -238,7 +238,7 @@ func (l *turncoat) tryToStart(i int) (err error) {
 func TestOneLiarCannotLeaveAMemberWaitingForACommittedBlock(t *testing.T) {
 	t.Parallel()
 	for name, twoFaced := range map[string]bool{"control, one precommit": false, "two precommits": true} {
-		virtual.Run(t, name, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			for try := range 30 { // A try ends early only if a relayed message overtook the liar's own.
 				l := turncoatAtItsTurn(t)
 				x, y := l.offer("x", encodePlainly), l.offer("y", encodePlainly)

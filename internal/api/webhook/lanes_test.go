@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // A receiver answers with no socket, so that a test's time can be simulated.
@@ -63,10 +62,6 @@ func (s sparse) Next(ctx context.Context, app string, payers []string, notices b
 }
 
 func TestOthersEventsTakeNoRoomBehindAFailingOne(t *testing.T) {
-	virtual.Test(t, testOthersEventsTakeNoRoomBehindAFailingOne)
-}
-
-func testOthersEventsTakeNoRoomBehindAFailingOne(t *testing.T) {
 	var taken atomic.Bool
 	deliverFor(t, time.Minute, sparse{history{2 * maxAhead, 2}}, func(id string) (int, time.Duration) {
 		if id == "1" {
@@ -81,10 +76,6 @@ func testOthersEventsTakeNoRoomBehindAFailingOne(t *testing.T) {
 }
 
 func TestAPassingFailureHidesNoLastingOne(t *testing.T) {
-	virtual.Test(t, testAPassingFailureHidesNoLastingOne)
-}
-
-func testAPassingFailureHidesNoLastingOne(t *testing.T) {
 	var failed atomic.Bool
 	status := deliverFor(t, 5*time.Second, history{2, 2}, func(id string) (int, time.Duration) {
 		switch {
@@ -101,10 +92,6 @@ func testAPassingFailureHidesNoLastingOne(t *testing.T) {
 }
 
 func TestAReceiverWithOneWorkerGetsEveryEvent(t *testing.T) {
-	virtual.Test(t, testAReceiverWithOneWorkerGetsEveryEvent)
-}
-
-func testAReceiverWithOneWorkerGetsEveryEvent(t *testing.T) {
 	const events = 800
 	for _, each := range []time.Duration{100 * time.Millisecond, time.Second, 10 * time.Second} {
 		var mu sync.Mutex
@@ -122,10 +109,6 @@ func testAReceiverWithOneWorkerGetsEveryEvent(t *testing.T) {
 }
 
 func TestASlowReceiverIsSentManyAtOnceAgainAfterAHang(t *testing.T) {
-	virtual.Test(t, testASlowReceiverIsSentManyAtOnceAgainAfterAHang)
-}
-
-func testASlowReceiverIsSentManyAtOnceAgainAfterAHang(t *testing.T) {
 	const events = 2000
 	for _, each := range []time.Duration{4 * time.Second, 14 * time.Second} {
 		var requests atomic.Int32

@@ -669,10 +669,6 @@ func testNoFlippedBitChangesAHook(t *testing.T) {
 }
 
 func TestAHookCannotReachTheOperatorsNetwork(t *testing.T) {
-	virtual.Test(t, testAHookCannotReachTheOperatorsNetwork)
-}
-
-func testAHookCannotReachTheOperatorsNetwork(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{}, three)
 	for _, url := range []string{"http://127.0.0.1/", "http://169.254.169.254/", "http://[::1]/", "http://db.internal/", "file:///etc/passwd"} {
 		if _, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: "h", URL: url, Secret: secret}, nil); err == nil {
@@ -775,10 +771,6 @@ func testAReplaySendsEventsAgain(t *testing.T) {
 }
 
 func TestTroubleDoesNotDescribeTheOperatorsNetwork(t *testing.T) {
-	virtual.Test(t, testTroubleDoesNotDescribeTheOperatorsNetwork)
-}
-
-func testTroubleDoesNotDescribeTheOperatorsNetwork(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{Proxy: "http://127.0.0.1:1"}, three)
 	b.Set(t.Context(), "acme", nil, client.Webhook{Name: "books", URL: "http://insurer.example/", Secret: secret}, nil)
 	until(func() bool { return b.Status("acme", "books").Trouble != nil })
