@@ -156,7 +156,10 @@ def test_a_webhooks_id_is_that_of_its_result() -> None:
 @pytest.mark.parametrize("status", [404, 422])
 def test_13_liars_of_40_cannot_end_the_wait_for_an_acknowledged_question(status: int) -> None:
     asked = count()
-    pending = {name: value for name, value in FINAL.items() if name != "proof"} | {"status": "pending", "paid": 0}
+    pending = {name: value for name, value in FINAL.items() if name not in ("proof", "outcome")} | {
+        "status": "pending",
+        "paid": 0,
+    }
 
     def reply(request: httpx.Request) -> httpx.Response:
         if int(request.url.host[1:]) < 13:

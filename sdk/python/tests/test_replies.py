@@ -143,7 +143,10 @@ def test_a_listed_result_that_is_read_again_is_as_it_was_sealed(result: api.Ques
 @pytest.mark.parametrize("scope", [{"app": "other", "key": "01" * 32}, {}], ids=["a stranger's", "another contract's"])
 def test_a_result_that_was_not_asked_for_is_in_no_list_or_events(scope: dict[str, str]) -> None:
     notice = {"id": "0-1-0", "type": "question.parked", "at": FINAL["asked_at"]}
-    pending = {name: value for name, value in FINAL.items() if name != "proof"} | {"status": "pending", "paid": 0}
+    pending = {name: value for name, value in FINAL.items() if name not in ("proof", "outcome")} | {
+        "status": "pending",
+        "paid": 0,
+    }
     routes = {
         "/v1/events": in_turn(served({"question": FINAL}), served(notice | {"question": pending})),
         "/v1/questions": in_turn(httpx.Response(200, json={"questions": [FINAL]}), httpx.Response(200, json={})),
@@ -200,7 +203,10 @@ def test_a_row_that_is_nested_too_deep_fails_no_other() -> None:
 
 @pytest.mark.parametrize(("timeout", "waits"), [(None, 4), (120, 1)])
 def test_only_silence_or_a_given_timeout_ends_a_wait(monkeypatch: pytest.MonkeyPatch, timeout: float | None, waits: int) -> None:
-    pending = {name: value for name, value in FINAL.items() if name != "proof"} | {"status": "pending", "paid": 0}
+    pending = {name: value for name, value in FINAL.items() if name not in ("proof", "outcome")} | {
+        "status": "pending",
+        "paid": 0,
+    }
     spans = itertools.count()
 
     def time_runs_out(_nodes: Nodes, call: Call[object], _deadline: float) -> None:
