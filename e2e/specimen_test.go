@@ -32,6 +32,7 @@ type oldNetwork struct {
 	PublicKey   string            `json:"public_key"`
 	Tokens      map[string]string // by application, and "holder", "desk" and "revoked"
 	Quarantined []string
+	Closed      bool // by `emergency close network`
 	Ended       []oldQuestion
 	Open        map[string]oldQuestion // by key
 	Exports     map[string]json.RawMessage

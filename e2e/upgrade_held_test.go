@@ -17,10 +17,18 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 )
 
-// scripts/upgrade/held.py made the specimen.
+// scripts/upgrade/held.py made the specimens.
 func TestAHeldAppealOutlastsAnUpgrade(t *testing.T) {
 	sideBySide(t)
-	n := unpackSpecimen(t, "rules-3-held")
+	unpackSpecimen(t, "rules-3-held").heldAppealGoesOn()
+}
+
+func TestAHeldAppealOutlastsAnUpgradeFromRules4(t *testing.T) {
+	sideBySide(t)
+	unpackSpecimen(t, "rules-4-held").heldAppealGoesOn()
+}
+
+func (n *oldNetwork) heldAppealGoesOn() {
 	var tried, mended atomic.Bool
 	report, err := fs.ReadFile(examples.Pages, "evening-post.example/port/news/orvik-reopens.html")
 	n.check(err)
@@ -55,13 +63,13 @@ func TestAHeldAppealOutlastsAnUpgrade(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 	}
 	if q.Status != client.Accepted || !q.Disputed || !q.Parked.Since.Equal(was.Parked.Since) {
-		t.Fatalf("it was held as %+v, and is %+v", was.Parked, q)
+		n.Fatalf("it was held as %+v, and is %+v", was.Parked, q)
 	}
 	mended.Store(true)
 	for q.Status == client.Accepted {
 		q = n.await(was.ID, "final")
 	}
 	if q.Status != client.Final || q.Paid != 100 || q.Position != was.Position {
-		t.Errorf("once its links could be read, it ended as %+v", q)
+		n.Errorf("once its links could be read, it ended as %+v", q)
 	}
 }

@@ -20,6 +20,9 @@ func (b *Books) LoadHead(head stream.Head) {
 	maps.Copy(b.Reported, head.Spent)
 	maps.Copy(b.Emergency.Applications, head.Suspensions)
 	maps.Copy(b.Emergency.Contracts, head.Quarantines)
+	if head.Closures > 0 {
+		b.Emergency.Network[record.WholeNetwork] = head.Closures
+	}
 }
 
 // Load takes any entry of a stream but a question.
@@ -88,14 +91,26 @@ func (b *Books) loadPolicy(p *stream.Policy) error {
 		OwnerAhead: p.OwnerAhead,
 	}
 	for _, m := range p.Moves {
-		c.Moves = append(c.Moves, Move{At: m.At, From: m.From, Earlier: record.Earlier(m.Earlier), Template: m.Template, Params: m.Params, Outdated: m.Outdated, Carried: true})
+		c.Moves = append(c.Moves, Move{
+			At: m.At, From: m.From, Earlier: record.Earlier(m.Earlier), Template: m.Template, Params: m.Params, Later: m.Later,
+			Outdated: m.Outdated, Carried: !m.Agreed, Notice: m.Notice,
+		})
+	}
+	for _, u := range p.Unagreed {
+		c.Unagreed = append(c.Unagreed, unagreed{Digest: u.Digest, Moves: u.Moves})
 	}
 	if p.Proposal != nil {
 		c.Proposal = &Proposal{Move: p.Proposal.Move, Waiting: p.Proposal.Waiting}
+	}
+	if p.Proposal != nil && p.Unagreed == nil {
 		c.Unagreed = []unagreed{{Digest: sha256.Sum256(p.Proposal.Move), Moves: len(p.Moves)}}
 	}
 	for _, r := range p.History {
-		c.History = append(c.History, Revision{Kind: r.Kind, At: r.At, From: r.From, Until: r.Until, Params: r.Params, State: r.State, Paid: r.Paid})
+		revision := Revision{Kind: r.Kind, At: r.At, From: r.From, Until: r.Until, Params: r.Params, State: r.State, Paid: r.Paid, Credit: r.Credit}
+		if r.Standby != nil {
+			revision.Standby = &standby{Anchor: r.Standby.Anchor, State: r.Standby.State}
+		}
+		c.History = append(c.History, revision)
 	}
 	template := b.Template(c.Template)
 	terms, err := template.parsed.Rebind(c.Params(len(c.History) - 1))
@@ -104,7 +119,7 @@ func (b *Books) loadPolicy(p *stream.Policy) error {
 	}
 	c.loadPeriods(template.parsed, b.Now.Unix)
 	b.loadEvents(c, p)
-	if n := len(p.Results); n > 0 && template.parsed.Sole() {
+	if n := len(p.Results); n > 0 && template.parsed.Sole() && !p.IsRefined {
 		last := p.Results[n-1]
 		b.noteProvisional(c.ID, provisional{Ruling: contract.Ruling{Award: last.Award, Terms: last.Revision, Note: last.Note}, Args: last.Args, Answer: last.Answer})
 	}
@@ -141,7 +156,11 @@ func (b *Books) loadWatch(c *Contract, terms *contract.Terms, was *stream.Watch)
 	c.Watch.Class = c.asNewest().class()
 	w := cmp.Or(b.watchOf(c.asNewest()), &watch{Owner: c.Owner, Subject: c.Watch.Subject})
 	w.Claims.Opened = cmp.Or(w.Claims.Opened, was.Opened)
-	b.put(c.asNewest().memberKey(), member{Every: was.Pace, Question: was.Claim, Began: was.Began, Award: was.Award, Due: effort{Misses: was.Misses, Rested: was.Rested}, Unasked: was.Unasked})
+	b.put(c.asNewest().memberKey(), member{
+		Every: was.Pace, Question: was.Claim, Began: was.Began, Award: was.Award, IsBehind: was.IsBehind, Unasked: was.Unasked,
+		Due:    effort{Sought: was.Sought, Misses: was.Misses, Rested: was.Rested},
+		Behind: effort{Sought: was.Behind.Sought, Misses: was.Behind.Misses, Rested: was.Behind.Rested},
+	})
 	b.recount(w, was.Pace, +1)
 	if !w.HasFinding {
 		b.loadFinding(w, was)

@@ -10,7 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
-// Earlier rules kept an incident's highest award, but not what it was paid, or under which terms. Its results say that.
+// Rules before 4 kept an incident's highest award, but not what it was paid, or under which terms. Its results say that.
 // Where they cannot, all that no limit is known to have withheld counts as paid. That is right for as long as it keeps its terms.
 
 var errUntraced = errors.New("this incident was settled before an upgrade, perhaps under other terms, and the earlier rules kept no note of what it was paid; " +
@@ -35,6 +35,12 @@ func (b *Books) formerReach(c *Contract) (reach int64) {
 }
 
 func (b *Books) loadEvents(c *Contract, p *stream.Policy) {
+	if len(p.Incidents) > 0 && p.Incidents[0].Payments != nil {
+		for _, in := range p.Incidents {
+			b.keepEvent(c, eventAsKept(in))
+		}
+		return
+	}
 	for _, in := range b.traceIncidents(p) {
 		e := event{
 			Anchor: in.Anchor, First: in.First, Last: in.Last, Edges: [2]payout.Tally{inFull(in.Edges[0]), inFull(in.Edges[1])},
@@ -60,6 +66,27 @@ func (b *Books) loadEvents(c *Contract, p *stream.Policy) {
 		}
 		b.keepEvent(c, e)
 	}
+}
+
+// eventAsKept returns an incident whose rules kept its payments.
+func eventAsKept(in stream.Incident) event {
+	was := in.Payments
+	e := event{
+		Anchor: in.Anchor, First: in.First, Last: in.Last, Early: boundsOf(in.Early), Late: boundsOf(in.Late), Doubted: in.Doubted,
+		Edges: [2]payout.Tally{tallyOf(was.Edges[0]), tallyOf(was.Edges[1])}, IsPartial: was.IsPartial, Filled: contract.Span{First: was.Filled[0], Last: was.Filled[1]},
+		Offered: in.Offered, Moves: in.Moves, Carried: was.Carried, Loose: in.Loose, Extent: was.Extent, Untraced: was.Untraced,
+	}
+	for _, s := range was.Portions {
+		e.Portions = append(e.Portions, portion{Revision: s.Revision, Had: tallyOf(s.Had), Charged: s.Charged, Met: s.Met})
+	}
+	for _, o := range was.Offers {
+		e.Offers = append(e.Offers, offer{Span: contract.Span{First: o.Began[0], Last: o.Began[1]}, Revision: o.Revision, Had: tallyOf(o.Had)})
+	}
+	return e
+}
+
+func tallyOf(t stream.Tally) payout.Tally {
+	return payout.Tally{Awarded: t.Awarded, Owed: t.Owed, Paid: t.Paid}
 }
 
 func boundsOf(b stream.Beginnings) bounds {

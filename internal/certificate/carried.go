@@ -28,7 +28,7 @@ func Carry(was *stream.Question) *Question {
 		if a.Claimant {
 			side = Claimant
 		}
-		hold := Hold{Since: CarryMoment(a.HeldSince), Until: a.HeldUntil}
+		hold := Hold{Since: CarryMoment(a.HeldSince), Until: a.HeldUntil, Untried: a.Untried}
 		if a.Kept != nil {
 			hold.Kept = new(carryRound(a.Kept))
 		}
@@ -56,10 +56,37 @@ func carryRound(was *stream.Round) Round {
 			r.Rulings = append(r.Rulings, carryRuling(ruling))
 		}
 	}
-	for _, a := range was.Articles {
-		r.Articles = append(r.Articles, Article{Address: a.Address, Relied: a.Relied, Spoke: a.Relied})
-	}
+	r.Articles = CarryArticles(was.Articles)
 	return r
+}
+
+// CarryArticles returns those that seats named under earlier rules.
+func CarryArticles(was []stream.Article) (articles []Article) {
+	for _, a := range was {
+		articles = append(articles, Article{Address: a.Address, Relied: a.Relied, Spoke: a.Spoke, Published: a.Published})
+	}
+	return articles
+}
+
+// CarryRefuting returns a try of a hold under earlier rules, and why it left no answer.
+func CarryRefuting(was *stream.Refuting) (*Round, Cause) {
+	return new(carryRound(&was.Round)), named[Cause](was.Cause)
+}
+
+// VerifySeats checks the draws and commitments of some rounds. That much of [Verify] has not changed since rules 4, and needs no case.
+func VerifySeats(rounds []Round, c Context) error {
+	for _, r := range rounds {
+		hearings := []*Hearing{r.Hearing}
+		for _, w := range r.Wordings {
+			hearings = append(hearings, w.Hearing)
+		}
+		for _, h := range hearings {
+			if _, err := c.checkSeats(h, r.Decided); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // CarryOutcome works out what appeals and settlement need of an open question's answer, and earlier rules did not keep.

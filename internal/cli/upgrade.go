@@ -79,6 +79,9 @@ func doUpgrade(cmd *cobra.Command, run *upgrade.Run) error {
 	return p.print(map[string]any{"height": certificate.Height(), "rules": certificate.Rules, "old_data": upgrade.OldData(run.Home), "old_linked_data": linked, "report": report}, func() {
 		if report != nil {
 			describeBook(p.out, report)
+			if report.Closed {
+				fmt.Fprintln(p.out, "Once the network runs, open it: tallyhall emergency open network")
+			}
 			listNames(p.out, "Once the network runs, resume these applications", report.Suspended)
 			listNames(p.out, "Once the network runs, release these policies", report.Quarantined)
 		}
@@ -97,7 +100,11 @@ func tryUpgrade(cmd *cobra.Command, run *upgrade.Run) error {
 	return p.print(report, func() {
 		describeBook(p.out, report)
 		if report.Running || report.NotQuiet != "" {
-			listNames(p.out, "Before the stop, suspend these applications", report.Unsuspended)
+			if report.MustClose() {
+				fmt.Fprintln(p.out, "Before the stop, close the network with the old program: emergency close network")
+			} else if !report.Closed {
+				listNames(p.out, "Before the stop, suspend these applications", report.Unsuspended)
+			}
 			listNames(p.out, "These policies have hearings under way, and may need a quarantine", report.BeingHeard)
 			listNames(p.out, "Before you close the APIs, quarantine these policies, or their answers may become final while nobody can appeal", report.Closing)
 		}

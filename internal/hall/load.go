@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
@@ -25,10 +26,28 @@ func NewLoader(cfg Config, host Host, head stream.Head) (*Loader, error) {
 
 // Load takes the next entry.
 func (l *Loader) Load(entry stream.Entry) error {
-	open, isQuestion := entry.(*stream.Question)
-	if !isQuestion {
-		return l.books.Load(entry)
+	switch e := entry.(type) {
+	case *stream.Question:
+		return l.loadQuestion(e)
+	case *stream.Policy:
+		return l.loadPolicy(e)
 	}
+	return l.books.Load(entry)
+}
+
+func (l *Loader) loadPolicy(p *stream.Policy) error {
+	if err := l.books.Load(p); err != nil {
+		return err
+	}
+	c, editions := l.books.Peek(p.ID), make([]record.Edition, len(p.Moves)+1)
+	for moves := range editions {
+		editions[moves] = c.Edition(moves)
+	}
+	l.kernel.LoadMemory(p, editions)
+	return nil
+}
+
+func (l *Loader) loadQuestion(open *stream.Question) error {
 	q := certificate.Carry(open)
 	size, err := l.books.SizeOf(askOf(q, nil, 0))
 	if err != nil {

@@ -32,6 +32,11 @@ func (k *Kernel) LoadQuestion(r *certificate.Question, size int, was *stream.Que
 		r.Reopen(k.is.Now)
 	}
 	q := &Question{is: questionState{Record: *r, Size: size, Read: record.Sources(was.Read)}, payer: k.host.Books.Payer(r)}
+	q.is.Seen, q.is.Beside, q.is.Informed, q.is.Preceded = certificate.CarryArticles(was.Seen), was.Beside, was.Informed, was.Informed
+	if was.Refuting != nil {
+		q.is.Lapse = &lapse{Reason: was.Refuting.Reason}
+		q.is.Refuting, q.is.Lapse.Cause = certificate.CarryRefuting(was.Refuting)
+	}
 	if r.Status == certificate.Pending {
 		k.is.Census.Pending++
 	} else {

@@ -72,7 +72,10 @@ func (a *Recalled) IsStillOn(text string) bool {
 }
 
 // SoughtBy reports whether it was read for a subject with the same words.
-func (a *Recalled) SoughtBy(articles *contract.Articles) bool { return a.Words == wordsOf(articles) }
+func (a *Recalled) SoughtBy(articles *contract.Articles) bool {
+	words := wordsOf(articles)
+	return a.Words == words || a.Words == carriedWords(markOf(strings.ReplaceAll(words, "\n", " ")))
+}
 
 func wordsOf(articles *contract.Articles) string {
 	if articles == nil {

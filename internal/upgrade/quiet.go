@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -124,8 +125,10 @@ func (a *aftermath) read(b order.Block) {
 	keys := a.epoch.Keys()
 	for _, entry := range b.Entries {
 		e := legacy.ReadEntry(a.format, entry, a.network.In(b.History), keys)
-		a.noteUntaken(e.Requests)
-		if e.Reads || slices.ContainsFunc(e.Requests, func(r record.Request) bool { return r.Until != 0 }) {
+		if !a.isClosed() {
+			a.noteUntaken(e.Requests)
+		}
+		if a.callsForSeal(e) {
 			a.carriers[e.From], a.asked = true, b.Height
 		}
 		for _, height := range e.Heights {
@@ -140,6 +143,18 @@ func (a *aftermath) read(b order.Block) {
 	}
 }
 
+// callsForSeal reports whether an entry has anything that a client sent. A closed network passes over all but each validator's first vote to open it.
+func (old *source) callsForSeal(e legacy.Entry) bool {
+	if !old.isClosed() {
+		return e.Reads || slices.ContainsFunc(e.Requests, func(r record.Request) bool { return r.Until != 0 })
+	}
+	vote := record.OrderBody{Validator: e.From, Action: record.Reopen, Target: record.WholeNetwork, Serial: old.Head.Closures}
+	isVote := func(r record.Request) bool {
+		return r.Kind == record.Order && bytes.Equal(r.Body, vote.Encode()) && r.Check() == nil
+	}
+	return slices.ContainsFunc(e.Requests, isVote) && !slices.Contains(old.Votes, vote)
+}
+
 // unstored names the first thing by which the log and the store differ.
 func (a *aftermath) unstored() string {
 	for _, height := range slices.Sorted(maps.Keys(a.signers)) {
@@ -147,7 +162,7 @@ func (a *aftermath) unstored() string {
 			return unstoredSeal(height)
 		}
 	}
-	if a.format >= legacy.Format5 && a.asked > a.link.Height { // Rules 3 seal refusals and reads, and the shares may have left.
+	if a.format >= legacy.Format5 && a.asked > a.link.Height { // Rules 3 and 4 seal refusals and reads, and the shares may have left.
 		return unstoredSeal(a.asked)
 	}
 	if len(a.signers[a.link.Height]) < seal.Threshold(a.epoch.Size()) {

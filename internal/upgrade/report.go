@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
@@ -30,14 +31,19 @@ type Report struct {
 	// The orders that the operators must undo afterward, unless they mean them to last.
 	Suspended   []string `json:"suspended"`
 	Quarantined []string `json:"quarantined"`
+	Closed      bool     `json:"closed"` // the whole network
 
 	// These are for a dry run.
 	Running  bool   `json:"running,omitempty"`
 	NotQuiet string `json:"not_quiet,omitempty"` // why the upgrade would be refused
 
-	faults map[string]string // by template
-	clock  time.Duration     // the log's, at the checkpoint
+	faults   map[string]string // by template
+	clock    time.Duration     // the log's, at the checkpoint
+	canClose bool
 }
+
+// MustClose reports whether the old program can close the network, which stops every window, and has yet to.
+func (r *Report) MustClose() bool { return r.canClose && !r.Closed }
 
 // longestClosure is how long after a trial the old log may still be running with its APIs closed.
 const longestClosure = 6 * time.Hour
@@ -57,6 +63,7 @@ type Concern struct {
 func newReport(old *source) *Report {
 	return &Report{
 		Checkpoint: old.Head.Now.Height, LastSeal: old.link.Height, Concerns: []Concern{}, faults: map[string]string{}, clock: old.Head.Now.Clock,
+		Closed: old.isClosed(), canClose: old.format >= legacy.Format6,
 		Unsuspended: []string{}, BeingHeard: []string{}, Closing: []string{}, Suspended: []string{}, Quarantined: []string{},
 	}
 }
@@ -105,7 +112,7 @@ func (r *Report) addQuestion(q *stream.Question, books *accounts.Books) {
 	if q.Standing == 0 || isAppealed(q) {
 		r.BeingHeard = appendOnce(r.BeingHeard, q.Contract)
 	}
-	if r.leastLeft(q) < longestClosure {
+	if !r.canClose && r.leastLeft(q) < longestClosure {
 		r.Closing = appendOnce(r.Closing, q.Contract)
 	}
 }

@@ -19,7 +19,7 @@ import (
 )
 
 // A source is a copy of the old store, whose checkpoint and shelf have been held to their seal.
-// Both old formats keep the shelf, blocks and a checkpoint's label as today's does, and format 5 its history too, so today's code opens those.
+// Every old format keeps the shelf, blocks and a checkpoint's label as today's does, and formats 5 and 6 their history too, so today's code opens those.
 type source struct {
 	*legacy.Checkpoint
 	format  int
@@ -30,6 +30,9 @@ type source struct {
 	link    record.Link      // to that
 	untaken []record.Request // once the stop has been found quiet
 }
+
+// isClosed reports whether the validators had closed the network by the checkpoint.
+func (old *source) isClosed() bool { return old.Head.Closures%2 == 1 }
 
 func (r *Run) open(ctx context.Context, work workingCopy) (*source, error) {
 	r.Say("Checking the checkpoint against its seal.")

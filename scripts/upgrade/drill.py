@@ -87,11 +87,13 @@ def drill(net: Network, new: str) -> None:
     each(lambda v: net.stop(v, signal.SIGKILL), net.up)
     assert all(upgrade("spoiled", v).wait() == 1 for v in net.up)
     say("a token was revoked after the checkpoint, and all were killed: each upgrade is refused")
-    closes_apis = net.rules != 2  # Rules 2 seal no refusal, so their stop must hold under load.
-    if closes_apis:
+    closes_apis = net.rules in (1, 3)  # Rules 2 seal no refusal, and a closed network takes no request, so their stops must hold under load.
+    if net.rules != 2:
         threading.Thread(target=keep_revoking, args=[net, spare_keys], daemon=True).start()
     for attempt in range(STOP_TRIES if net.rules == 1 else 1):
         each(net.start_closed if closes_apis else net.start, net.up)
+        if net.can_close:
+            net.order("close", "network")
         net.await_checkpoint()
         say("the old program went on:", {key: net.status(0)[key] for key in ("height", "open", "ended")})
         each(lambda v: net.stop(v, signal.SIGTERM if attempt else signal.SIGKILL), net.up)
@@ -118,6 +120,8 @@ def drill(net: Network, new: str) -> None:
     say(f"all are ready, {time.time() - stopped:.1f} s after the stop")
 
     before = len(load.acknowledged)
+    if net.can_close:
+        net.order("open", "network")
     each(lambda app: net.order("resume", app), ["demo", "acme"])
     each(lambda policy: net.order("release", policy), book.quarantined + [f"p{i}" for i in range(12)])
     until(lambda: len(load.acknowledged) > before + 100)

@@ -45,6 +45,7 @@ class Network:
         self.pids: list[int] = [node["pid"] for node in self.info["nodes"]]
         self.up = list(range(self.validators))
         self.rules: int = json.loads((self.home(0) / "genesis.json").read_text())["version"]  # that it was founded with
+        self.can_close = self.rules >= 4  # with `emergency close network`
 
     def close(self) -> None:
         for process in self.started:

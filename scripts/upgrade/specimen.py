@@ -1,7 +1,8 @@
 """specimen.py PROGRAM FILE: fills a network of a release under load, stops it quietly, and saves it for e2e/upgrade_test.go.
 
 FILE is a .tar.gz with each validator's own files, the databases of the first, and book.json, which says what clients were told.
-In later-log/ it has the log again, after a token was revoked. Its keys serve nothing else. It takes a little over two minutes.
+In later-log/ it has the log again, after a token was revoked, unless the network was closed.
+Its keys serve nothing else. It takes a little over two minutes.
 """
 
 import base64
@@ -19,6 +20,7 @@ from network import Json, Network, each, web
 
 STOCK_PAY = "math.least(award, math.greatest(params.cover - state.paid_so_far, 0))"
 INCIDENT = "incident: {began: began, within: 72h}"
+AGGREGATE = "math.least(award, math.greatest(state.losses + award - 150, 0))"  # a deductible of 150 on all losses together
 FAR = "2100-01-01T00:00:00Z"
 
 
@@ -73,6 +75,13 @@ class Book:
         body = {"reason": "It was shorter."} | ({"overturns": 0} if self.net.rules > 1 else {})
         self.net.call(f"/v1/questions/{self.open[key]['id']}/appeals", body, f"appeal-{key}")
 
+    def contest(self, policy: str) -> None:
+        """Leaves a result that was appealed."""
+        self.insure(policy)
+        self.ask(policy, policy, "accepted", statement="It was long.")
+        self.appeal(policy)
+        self.ask(policy, self.open.pop(policy)["key"], "final", statement="It was long.")
+
     def report(self, place: str, incident: str, began: str, section: str = "port", **facts: object) -> None:
         self.to_world("/stories", {"place": place, "incident": incident, "began": began, "section": section, "facts": facts})
 
@@ -106,7 +115,6 @@ class Book:
         each(lambda i: self.insure(f"p{i}", params={"threshold_hours": 60 if i % 4 == 3 else 48}), range(12))
         each(self.insure, ["pending", "appealed", "cancelled"])
         if net.rules == 1:
-            self.insure("disputed")
             self.publish("sole", "port_closure", (INCIDENT, "pays: once"))
             self.insure("sole", "sole")
             self.publish("by_day", "port_closure", ("began: {type: time", "began: {type: date"), ("began: {within: 12h}", "began: exact"))
@@ -149,9 +157,7 @@ class Book:
         if net.rules == 1:
             storms("by-day")
             self.ask("sole", "sole", "final")
-            self.ask("disputed", "disputed", "accepted", statement="It was long.")
-            self.appeal("disputed")
-            self.ask("disputed", self.open.pop("disputed")["key"], "final", statement="It was long.")
+            self.contest("disputed")
         net.call("/v1/contracts/limited/amendments", {"params": {"cover": 1000}}, "raise")
         net.call("/v1/contracts/deductible/amendments", {"params": {"cover": 500}}, "deduct")
         net.call("/v1/contracts/renewed/renewals", {"until": "2101-01-01T00:00:00Z", "params": {"payout": 120}}, "renew")
@@ -167,6 +173,15 @@ class Book:
         self.net.call("/v1/contracts/moved/moves", {"template": "port_closure@7"}, "move")
         self.ask("moved", "moved-storm2", "final", args={"incident": "storm2"})
         self.net.call("/v1/contracts/proposed/moves", {"template": "port_closure@7", "earlier": "replace", "propose": True}, "propose")
+
+    def use_deductible(self) -> None:
+        """Leaves a policy whose first loss has gone to its aggregate deductible, and half of its second."""
+        counted = ("\nstate:\n", "\nstate:\n  losses: {type: int, initial: 0}\n")
+        settled = ("settle:\n  state:\n", f"settle:\n  pay: {AGGREGATE}\n  state:\n    losses: state.losses + award\n")
+        self.publish("aggregate", "port_closure", counted, settled)
+        self.insure("aggregate", "aggregate", params={"place": "brill"})
+        for storm in "storm1", "storm2":
+            self.ask("aggregate", f"aggregate-{storm}", "final", args={"incident": storm})
 
     def leave_open(self) -> None:
         """Must come just after a checkpoint, so that the slow windows outlast the next."""
@@ -201,7 +216,7 @@ class Book:
             asked["stood"] = net.call(f"/v1/questions/{asked['id']}")
         stood = {key: asked["stood"] for key, asked in self.open.items()}
         assert stood["pending"]["status"] == stood["reads-text-pending"]["status"] == "pending" and stood["appealed"]["disputed"]
-        exported = [q for q in self.ended if q["key"] in ("k1", "outage", "disputed", "limited-storm2", "moved-storm2")]
+        exported = [q for q in self.ended if q["key"] in ("k1", "outage", "disputed", "limited-storm2", "moved-storm2", "aggregate-storm2", "contested")]
         return {
             "network": net.info["network"], "public_key": net.info["public_key"], "tokens": self.tokens, "quarantined": self.quarantined,
             "ended": self.ended, "open": self.open, "reads": self.reads(), "exports": {q["id"]: net.call(f"/v1/questions/{q['id']}/export") for q in exported},
@@ -222,9 +237,15 @@ def fill(net: Network) -> Json:
     book.claim()
     if book.has_moves:
         book.move()
+    if net.can_close:
+        book.use_deductible()
+        book.contest("contested")
     net.await_checkpoint()
     book.leave_open()
-    return book.quieten()
+    told = book.quieten()
+    if net.can_close:
+        net.order("close", "network")
+    return told | {"closed": net.can_close}
 
 
 def save(net: Network, told: Json, file: str) -> None:
@@ -241,6 +262,8 @@ def save(net: Network, told: Json, file: str) -> None:
     with tarfile.open(file, "w:gz") as archive:
         for name in "book.json", "node0", "node1", "node2", "node3":
             archive.add(net.folder / name, name, filter=anonymous)
+        if told.get("closed"):
+            return
         each(net.start, net.up)
         net.run("token", "revoke", "desk", "--dir", net.folder)
         each(net.stop, net.up)

@@ -118,7 +118,7 @@ func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
 	} else if err := d.Grounds.check(&statement); err != nil {
 		return nil, err
 	}
-	q, rules, err := Decode(d.Whole())
+	q, rules, checkable, err := decode(d.Whole())
 	if err != nil {
 		return nil, errors.New("the record that was sealed is of a version that this program does not know")
 	}
@@ -131,9 +131,11 @@ func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
 		return nil, err
 	}
 	seed := func(height uint64) (record.Digest, bool) { return seeds[height], seeds[height] != record.Digest{} }
-	older := rules < record.Rules
-	if !older {
-		err = certificate.Verify(q, certificate.Context{Case: asked, Roster: d.RosterOf, Seal: seed})
+	older, known := rules < record.Rules, certificate.Context{Case: asked, Roster: d.RosterOf, Seal: seed}
+	if older {
+		err = certificate.VerifySeats(checkable, known)
+	} else {
+		err = certificate.Verify(q, known)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the network sealed a record that breaks its own rules: %w", err)

@@ -3,6 +3,7 @@ package dossier
 import (
 	"cmp"
 	"encoding/json"
+	"strings"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
@@ -13,24 +14,40 @@ import (
 
 // Decode reads a sealed vote record, and says under which rules it was made. Those before 2 count as 2.
 func Decode(encoded []byte) (q *certificate.Question, rules int, _ error) {
+	q, rules, _, err := decode(encoded)
+	return q, rules, err
+}
+
+// decode also returns the rounds of an older record whose draws and commitments can still be checked.
+func decode(encoded []byte) (q *certificate.Question, rules int, checkable []certificate.Round, _ error) {
 	if q, err := certificate.Decode(encoded); err == nil && q.Rules <= record.Rules {
-		return q, cmp.Or(q.Rules, record.Rules), nil
+		return q, cmp.Or(q.Rules, record.Rules), nil, nil
 	}
 	if was, err := legacy.Record5(encoded); err == nil {
-		return certificate.Carry(was), votesReadableFrom, nil
+		q = certificate.Carry(was)
+		for i, r := range was.Rounds {
+			if was.Rules >= seatsCheckableFrom && !r.Carried {
+				checkable = append(checkable, q.Rounds[i])
+			}
+		}
+		return q, cmp.Or(was.Rules, votesReadableFrom), checkable, nil
 	}
 	was, err := legacy.Record(encoded)
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, nil, err
 	}
-	return certificate.Carry(was), votesReadableFrom - 1, nil
+	return certificate.Carry(was), votesReadableFrom - 1, nil, nil
 }
+
+// seatsCheckableFrom is the first version of the rules that drew seats, and had them commit, as these do.
+const seatsCheckableFrom = 4
 
 // votesReadableFrom is the first version of the rules whose votes this program can unpack.
 const votesReadableFrom = 3
 
 // withoutRulings returns an export of older rules without what only those could work out: what each seat's vote
-// came to, and the answer of a round that passed none. Its encoded record, which the seal covers, has every vote.
+// came to, the answer of a round that passed none, and the wording of a gap's cause.
+// Its encoded record, which the seal covers, has every vote.
 func withoutRulings(file []byte, rules int) ([]byte, error) {
 	var d Dossier
 	if err := strictjson.UnmarshalPlain(file, &d); err != nil || d.Record == nil {
@@ -53,6 +70,9 @@ func dropRulings(round *client.Round, rules int) {
 	}
 	if rules < votesReadableFrom {
 		round.Wordings = nil
+	}
+	for i := range round.Gaps {
+		_, round.Gaps[i].Reason, _ = strings.Cut(round.Gaps[i].Reason, ": ") // That leaves its detail, which a seat gave.
 	}
 	for i := range round.Seats {
 		seat := &round.Seats[i]

@@ -33,8 +33,8 @@ type Entry struct {
 	Reads    bool // it asks for a proof of how things stand
 }
 
-// ReadEntry returns the zero Entry for a false one. Format 5 packs them as today's does. If that
-// ceased to be so, no share would be found, and every upgrade from it would be refused.
+// ReadEntry returns the zero Entry for a false one. Formats 5 and 6 pack them as today's does. If that
+// ceased to be so, no share would be found, and every upgrade from them would be refused.
 func ReadEntry(format int, entry []byte, network record.Network, keys []ed25519.PublicKey) (e Entry) {
 	if format < Format5 {
 		return readEntry(format, entry, network, keys)

@@ -7,7 +7,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
-// A checkpoint of format 5 is the sum of all ids, a summary, the books with their templates and tallies, and the kernel with its questions.
+// A checkpoint of format 5 or 6 is the sum of all ids, a summary, the books with their templates and tallies, and the kernel with its questions.
 type (
 	summary5 struct {
 		_                     struct{} `cbor:",toarray"`
@@ -42,6 +42,14 @@ func (open *openQuestion5) plain() (*stream.Question, error) {
 	return q, err
 }
 
+func (open *openQuestion5) setRecord(q question5) { open.Record = q }
+
+// An openRecord is a stored question of format 5 or 6. In a checkpoint its record comes apart from the rest.
+type openRecord interface {
+	storedQuestion
+	setRecord(question5)
+}
+
 func (c *Checkpoint) read5(content *sequence) {
 	var s summary5
 	content.next(new(skipped))
@@ -58,9 +66,12 @@ func (c *Checkpoint) read5(content *sequence) {
 	}
 	hearings := map[record.Digest]*hearing5{} // Each comes only after the first record that names it.
 	for range c.readKernel(content) {
-		var q openQuestion5
+		var q openRecord = new(openQuestion5)
+		if c.format == Format6 {
+			q = new(openQuestion6)
+		}
 		var head head5
-		content.next(&q)
+		content.next(q)
 		content.next(&head)
 		for _, digest := range head.Parts {
 			if hearings[digest] == nil {
@@ -71,8 +82,8 @@ func (c *Checkpoint) read5(content *sequence) {
 		if content.err == nil {
 			content.err = head.join(hearings)
 		}
-		q.Record = head.Question
-		c.hold(content, &q)
+		q.setRecord(head.Question.is)
+		c.hold(content, q)
 	}
 }
 

@@ -1,6 +1,7 @@
 // Package legacy reads what earlier releases stored: a checkpoint with its shelf, vote records, and the log's entries.
 //
-// Its types are the layouts of those releases, and never change. A name that ends in 5 is of format 5, and the others began with format 4.
+// Its types are the layouts of those releases, and never change. A name that ends in 5 or 6 began with that format, and the others with format 4.
+// A later format shares each layout that it left alone, or only added fields to: see [Decode].
 // Format 1 has those without some fields, but for what format1.go says.
 // A struct that was encoded by name lists only the fields that are wanted.
 package legacy
@@ -23,10 +24,11 @@ const (
 	Format1 = 1 // of rules 1; no release had the next two
 	Format4 = 4 // of rules 2
 	Format5 = 5 // of rules 3
+	Format6 = 6 // of rules 4
 )
 
 // Formats lists them, oldest first.
-var Formats = []int{Format1, Format4, Format5}
+var Formats = []int{Format1, Format4, Format5, Format6}
 
 // skipped stands for a field that a stream has no use for.
 type skipped struct{}
@@ -49,13 +51,16 @@ type (
 	books struct {
 		State struct {
 			Accounts  map[string]*stream.Application
-			Emergency struct{ Applications, Contracts map[string]uint64 }
-			Reported  map[record.Validator]record.Tokens
-			Retired   map[string]bool
+			Emergency struct {
+				Applications, Contracts, Network map[string]uint64
+				Votes                            []record.OrderBody
+			}
+			Reported map[record.Validator]record.Tokens
+			Retired  map[string]bool
 		}
 		Templates       int
 		Contracts       int // only in format 4
-		Shelved, Recent int // only in format 5
+		Shelved, Recent int // from format 5 on
 	}
 	row struct {
 		_          struct{} `cbor:",toarray"`
@@ -87,7 +92,8 @@ type (
 
 // A Checkpoint is one that has been opened.
 type Checkpoint struct {
-	Head stream.Head
+	Head  stream.Head
+	Votes []record.OrderBody // for emergency orders that have too few yet
 
 	format    int
 	shelf     shelving.Shelf
@@ -115,7 +121,7 @@ func Open(format int, content []byte, shelf shelving.Shelf) (*Checkpoint, error)
 	c.counts = counts1{}
 	c.results, c.notices = map[string][]stream.Result{}, map[string]uint64{}
 	parts := &sequence{rest: content}
-	if format == Format5 {
+	if format >= Format5 {
 		c.read5(parts)
 	} else {
 		c.read(parts)
@@ -161,6 +167,7 @@ func (c *Checkpoint) readBooks(content *sequence) (b books) {
 	content.next(&b)
 	c.accounts, c.Head.Spent = b.State.Accounts, b.State.Reported
 	c.Head.Suspensions, c.Head.Quarantines = b.State.Emergency.Applications, b.State.Emergency.Contracts
+	c.Head.Closures, c.Votes = b.State.Emergency.Network["network"], b.State.Emergency.Votes
 	for range b.Templates {
 		var t struct {
 			Name, Owner string
@@ -210,7 +217,7 @@ func (c *Checkpoint) Count(r *record.Result) {
 	if c.format == Format1 {
 		c.counts.of(r.Contract).asked++
 	}
-	if r.Asked.App == "tallyhall:watch" && r.Asked.Key == r.Contract+"/needs_move" {
+	if c.format < Format6 && r.Asked.App == "tallyhall:watch" && r.Asked.Key == r.Contract+"/needs_move" {
 		c.notices[r.Contract]++
 	}
 	if r.Paid > 0 || r.Final && r.Award > 0 && !strings.Contains(r.Note, "already_paid") {
@@ -240,7 +247,7 @@ func (c *Checkpoint) Stream(take func(stream.Entry) error) error {
 	}
 	s.scan("ac", func(id, value []byte) { s.givePolicy(string(id[:len(id)-1]), value) })
 	s.scan("as", s.giveSweep)
-	if s.format == Format5 {
+	if s.format >= Format5 {
 		s.scan("ab", s.giveLookBack)
 	}
 	s.scan("an", s.giveRefusal)
@@ -301,10 +308,16 @@ func (s *streaming) giveRefusal(name, value []byte) {
 
 func (s *streaming) giveSweep(_, value []byte) {
 	w := decode[struct {
-		record.Submission       // which makes all of it an array
+		_                       struct{} `cbor:",toarray"`
+		App, Key                string
+		Args, Metadata          []byte
+		Links                   []string
+		Text                    []byte
 		Contract, Topic, Cursor string
 		Asked, Skipped          int
 		Done                    bool
+		Height                  skipped `since:"6"`
 	}](s, value)
-	s.give(&stream.Sweep{Submission: w.Submission, Contract: w.Contract, Cursor: w.Cursor, Asked: w.Asked, Skipped: w.Skipped, Done: w.Done})
+	asked := record.Submission{App: w.App, Key: w.Key, Args: w.Args, Metadata: w.Metadata, Links: w.Links, Text: w.Text}
+	s.give(&stream.Sweep{Submission: asked, Contract: w.Contract, Cursor: w.Cursor, Asked: w.Asked, Skipped: w.Skipped, Done: w.Done})
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// Decode reads a value of any format. Format 1 lacks the fields that are tagged `since:"4"`, which are left zero.
+// Decode reads a value of any format. A field that is tagged `since` came with that format, and is left zero if the value is older.
 func Decode(encoded []byte, v any) error {
 	if record.Decode(encoded, v) == nil {
 		return nil
@@ -19,12 +19,19 @@ func Decode(encoded []byte, v any) error {
 	return record.Decode(record.Encode(pad(plain, reflect.TypeOf(v).Elem())), v)
 }
 
-// pad gives each struct in a decoded value the fields that format 4 added to its type.
+// padded has [Decode] reach a value within a map.
+type padded[T any] struct{ is T }
+
+func (p *padded[T]) UnmarshalCBOR(encoded []byte) error { return Decode(encoded, &p.is) }
+
+// pad gives each struct in a decoded value the fields that a later format added to its type. All of those came with one format.
 func pad(v any, t reflect.Type) any {
 	list, isList := v.([]any)
 	switch {
 	case !isList:
 		return v
+	case t.Kind() == reflect.Pointer:
+		return pad(v, t.Elem())
 	case t.Kind() == reflect.Slice || t.Kind() == reflect.Array:
 		for i := range list {
 			list[i] = pad(list[i], t.Elem())

@@ -72,8 +72,11 @@ type watch struct {
 
 func (s *streaming) givePolicy(id string, value []byte) {
 	read := s.policy
-	if s.format == Format5 {
+	switch s.format {
+	case Format5:
 		read = s.policy5
+	case Format6:
+		read = s.policy6
 	}
 	p := read(id, value)
 	if s.err != nil {
@@ -159,8 +162,11 @@ func (s *streaming) giveQuestions(policy string) {
 }
 
 func (s *streaming) shelvedQuestion(value []byte) storedQuestion {
-	if s.format == Format5 {
+	switch s.format {
+	case Format5:
 		return decode[openQuestion5](s, value)
+	case Format6:
+		return decode[openQuestion6](s, value)
 	}
 	return decode[openQuestion](s, value)
 }

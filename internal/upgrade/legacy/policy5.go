@@ -22,13 +22,7 @@ type contract5 struct {
 		Limit           skipped
 		Paid            int64
 	}
-	Watch *struct {
-		_       struct{} `cbor:",toarray"`
-		Every   time.Duration
-		Args    []byte
-		Subject [16]byte
-		Class   [8]byte
-	}
+	Watch                *schedule5
 	Positions, Questions uint64
 	HolderOwes           time.Duration
 	HolderOpen           int
@@ -44,13 +38,30 @@ type contract5 struct {
 		Params   [][]byte
 		Outdated bool
 	}
-	Proposal *struct {
-		_       struct{} `cbor:",toarray"`
-		Move    []byte
-		Waiting []string
-	}
+	Proposal *proposal5
 	Outdated skipped
 	Owed     int64
+}
+
+type schedule5 struct {
+	_       struct{} `cbor:",toarray"`
+	Every   time.Duration
+	Args    []byte
+	Subject [16]byte
+	Class   [8]byte
+}
+
+type proposal5 struct {
+	_       struct{} `cbor:",toarray"`
+	Move    []byte
+	Waiting []string
+}
+
+func (p *proposal5) plain() *stream.Proposal {
+	if p == nil {
+		return nil
+	}
+	return &stream.Proposal{Move: p.Move, Waiting: p.Waiting}
 }
 
 type event5 struct {
@@ -118,16 +129,13 @@ func (s *streaming) policy5(id string, value []byte) *stream.Policy {
 	p := &stream.Policy{
 		ID: id, Origin: c.Origin, Template: c.Template, Waiting: c.Waiting, Public: c.Public, Arrears: c.Owed, Watch: s.watchOf5(id, c),
 		Owner: c.Owner, OwnerAhead: c.OwnerAhead, Holder: c.Holder, HolderOwes: c.HolderOwes, HolderOpen: c.HolderOpen,
-		Askers: c.Askers, Appellants: c.Appellants, Positions: c.Positions, Questions: c.Questions,
+		Askers: c.Askers, Appellants: c.Appellants, Positions: c.Positions, Questions: c.Questions, Proposal: c.Proposal.plain(),
 	}
 	for _, r := range c.History {
 		p.History = append(p.History, stream.Revision{Kind: r.Kind, At: r.At, From: r.From, Until: r.Until, Params: r.Params, State: r.State, Paid: r.Paid})
 	}
 	for _, m := range c.Moves {
 		p.Moves = append(p.Moves, stream.Move{At: m.At, From: m.From, Earlier: m.Earlier, Template: m.Template, Params: m.Params, Outdated: m.Outdated})
-	}
-	if c.Proposal != nil {
-		p.Proposal = &stream.Proposal{Move: c.Proposal.Move, Waiting: c.Proposal.Waiting}
 	}
 	s.scan("ai"+id+"\x00", func(_, value []byte) {
 		e := decode[event5](s, value)
@@ -143,12 +151,10 @@ func (s *streaming) watchOf5(id string, c *contract5) *stream.Watch {
 	if c.Watch == nil {
 		return nil
 	}
-	key := string(c.Watch.Subject[:])
-	name := c.Owner + "\x00" + key + "\x00"
-	m := decode[member5](s, s.shelf.Get([]byte("am"+name+string(c.Watch.Class[:])+id)))
-	u := decode[subject5](s, s.shelf.Get([]byte("au"+key+"\x00")))
+	rows := s.watchRows(id, c.Owner, c.Watch)
+	m, u := decode[member5](s, rows.member), decode[subject5](s, rows.subject)
 	w := &stream.Watch{
-		Every: c.Watch.Every, Args: c.Watch.Args, Opened: decode[watch5](s, s.shelf.Get([]byte("aw"+name))).Claims.Opened,
+		Every: c.Watch.Every, Args: c.Watch.Args, Opened: rows.opened,
 		Pace: m.Every, Claim: m.Question, Began: m.Began, Award: m.Award, Misses: m.Misses, Unasked: m.Unasked, Rested: m.Rested,
 		Finding: u.Finding.Answer, Votes: u.Finding.Votes, Found: u.Finding.At, Lapsed: u.Finding.Lapsed, Checked: u.Checked,
 	}
@@ -158,4 +164,20 @@ func (s *streaming) watchOf5(id string, c *contract5) *stream.Watch {
 		}
 	}
 	return w
+}
+
+// watchRows are what the shelf has on one watched policy.
+type watchRows struct {
+	member, subject []byte
+	opened          uint64 // claims, on all of its owner's policies that share the subject
+}
+
+func (s *streaming) watchRows(id, owner string, schedule *schedule5) watchRows {
+	subject := string(schedule.Subject[:]) + "\x00"
+	name := owner + "\x00" + subject
+	return watchRows{
+		member:  s.shelf.Get([]byte("am" + name + string(schedule.Class[:]) + id)),
+		subject: s.shelf.Get([]byte("au" + subject)),
+		opened:  decode[watch5](s, s.shelf.Get([]byte("aw"+name))).Claims.Opened,
+	}
 }

@@ -54,9 +54,25 @@ type round struct {
 		Terms int
 		Note  string
 	}
-	Doubt    [2]int64         `since:"4"`
-	Articles []stream.Article `since:"4"`
-	Reworded bool             `since:"4"`
+	Doubt    [2]int64  `since:"4"`
+	Articles []article `since:"4"`
+	Reworded bool      `since:"4"`
+}
+
+type article struct {
+	_         struct{} `cbor:",toarray"`
+	Address   string
+	Relied    bool
+	Spoke     *bool `since:"6"`
+	Published int64 `since:"6"`
+}
+
+// plainArticles takes one that was relied on to have spoken, if its rules did not note that.
+func plainArticles(articles []article) (plain []stream.Article) {
+	for _, a := range articles {
+		plain = append(plain, stream.Article{Address: a.Address, Relied: a.Relied, Spoke: *cmp.Or(a.Spoke, &a.Relied), Published: a.Published})
+	}
+	return plain
 }
 
 type count struct {
@@ -112,7 +128,7 @@ type appeal struct {
 
 var (
 	statuses      = map[uint8]string{0: "pending", 1: "accepted", 2: "final", 3: "undetermined"}
-	causes        = map[uint8]string{1: "disagreement", 2: "contract_failed", 3: "fault", 4: "needs_move"}
+	causes        = map[uint8]string{1: "disagreement", 2: "contract_failed", 3: "fault", 4: "needs_move", 5: "beginning_in_doubt"}
 	verdicts      = map[uint8]string{1: "passed", 2: "split", 3: "short", 4: "repeated"}
 	appealResults = map[uint8]string{0: "open", 1: "lost", 2: "won", 3: "lapsed"}
 )
@@ -142,7 +158,7 @@ func (q *question) plain() (*stream.Question, error) {
 		plain.Rounds = append(plain.Rounds, stream.Round{
 			Appeal: r.Appeal, Hearing: h, Decided: r.Decided, Answer: r.Answer, Ranges: r.Ranges,
 			Ruling:  stream.Ruling{Award: r.Ruling.Award, Terms: r.Ruling.Terms, Note: r.Ruling.Note},
-			Earlier: r.Doubt[0], Later: r.Doubt[1], Articles: r.Articles,
+			Earlier: r.Doubt[0], Later: r.Doubt[1], Articles: plainArticles(r.Articles),
 		})
 	}
 	for _, a := range q.Appeals {

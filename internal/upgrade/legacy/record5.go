@@ -9,10 +9,10 @@ import (
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
-// A head5 is a record of format 5 without its hearings, which follow it.
+// A head5 is a record of format 5 or 6 without its hearings, which follow it.
 type head5 struct {
-	Parts    []record.Digest `cbor:"1,keyasint"`
-	Question question5       `cbor:"2,keyasint"`
+	Parts    []record.Digest   `cbor:"1,keyasint"`
+	Question padded[question5] `cbor:"2,keyasint"`
 }
 
 type question5 struct {
@@ -51,6 +51,7 @@ type question5 struct {
 	Begun                  []int64
 	Reheard                stream.Moment
 	Edition                stream.Edition
+	Rules                  int `since:"6"`
 }
 
 type round5 struct {
@@ -64,8 +65,8 @@ type round5 struct {
 		Count   count
 	}
 	Decided        stream.Moment
-	Articles       []stream.Article
-	Carried        skipped
+	Articles       []article
+	Carried        bool
 	Without        uint8
 	Answer, Ranges []byte
 	Began          [2]int64
@@ -108,10 +109,11 @@ type appeal5 struct {
 	_ struct{} `cbor:",toarray"`
 	appeal
 	Hold struct {
-		_     struct{} `cbor:",toarray"`
-		Since stream.Moment
-		Until time.Duration
-		Kept  *round5
+		_       struct{} `cbor:",toarray"`
+		Since   stream.Moment
+		Until   time.Duration
+		Untried time.Duration `since:"6"`
+		Kept    *round5
 	}
 }
 
@@ -121,7 +123,7 @@ var (
 	errHearings = errors.New("the record does not have a hearing for each round")
 )
 
-// Record5 reads a vote record of version 3 of the rules.
+// Record5 reads a vote record of version 3 or 4 of the rules.
 func Record5(encoded []byte) (*stream.Question, error) {
 	var head head5
 	whole, hearings := &sequence{rest: encoded}, map[record.Digest]*hearing5{}
@@ -133,14 +135,14 @@ func Record5(encoded []byte) (*stream.Question, error) {
 	if err := cmp.Or(whole.err, head.join(hearings)); err != nil {
 		return nil, err
 	}
-	return head.Question.plain()
+	return head.Question.is.plain()
 }
 
 // join puts back the hearings that a head has left out.
 func (head *head5) join(hearings map[record.Digest]*hearing5) error {
 	var places []**hearing5
-	for i := range head.Question.Rounds {
-		r := &head.Question.Rounds[i]
+	for i := range head.Question.is.Rounds {
+		r := &head.Question.is.Rounds[i]
 		places = append(places, &r.Hearing)
 		for j := range r.Wordings {
 			places = append(places, &r.Wordings[j].Hearing)
@@ -162,7 +164,7 @@ func (q *question5) plain() (_ *stream.Question, failure error) {
 		Limits: stream.Limits{Window: l.Window, Appeals: l.Appeals, Patience: l.Patience, MaxAge: l.MaxAge, Thrifty: l.Thrifty, Sure: l.Sure, Check: l.Check},
 		Hold:   l.Hold, Status: statuses[q.Status], Position: q.Position, Earlier: q.Earlier, Joint: q.Joint, Begun: q.Begun, Tokens: q.Tokens,
 		Asked: q.Asked, Accepted: q.Accepted, Reheard: q.Reheard, Ended: q.Ended, Standing: q.Standing, Sure: q.Sure, Since: q.Since, Windows: q.Windows,
-		Bound: q.Bound, Paid: q.Paid, Note: q.Note, Cause: causes[q.Cause], Reason: q.Reason,
+		Bound: q.Bound, Paid: q.Paid, Note: q.Note, Cause: causes[q.Cause], Reason: q.Reason, Rules: q.Rules,
 	}
 	round := func(r *round5) stream.Round {
 		plain, err := r.plain()
@@ -174,7 +176,7 @@ func (q *question5) plain() (_ *stream.Question, failure error) {
 	}
 	for _, a := range q.Appeals {
 		appeal := a.plain()
-		appeal.HeldSince, appeal.HeldUntil = a.Hold.Since, a.Hold.Until
+		appeal.HeldSince, appeal.HeldUntil, appeal.Untried = a.Hold.Since, a.Hold.Until, a.Hold.Untried
 		if a.Hold.Kept != nil {
 			appeal.Kept = new(round(a.Hold.Kept))
 		}
@@ -185,7 +187,7 @@ func (q *question5) plain() (_ *stream.Question, failure error) {
 
 func (r *round5) plain() (plain stream.Round, failure error) {
 	plain = stream.Round{
-		Appeal: r.Appeal, Decided: r.Decided, Articles: r.Articles, Without: links[r.Without], Gone: r.Gone,
+		Appeal: r.Appeal, Decided: r.Decided, Articles: plainArticles(r.Articles), Carried: r.Carried, Without: links[r.Without], Gone: r.Gone,
 		Answer: r.Answer, Ranges: r.Ranges, Ruling: stream.Ruling(r.Ruling), Placing: &stream.Placing{Began: r.Began, Reported: r.Reported},
 	}
 	for _, ruling := range r.Rulings {

@@ -34,13 +34,26 @@ type Question struct {
 
 	Read, SurelyRead uint16 // by bit, the named pages that its hearings may have found, and that they did
 
+	// Only one that is open has these, from rules 4 on.
+	Seen     []Article        // by the seats of its appeals, in hearings that left no round
+	Beside   []string         // the marks of the rows that were seen beside its answer's
+	Informed record.HearingID // no verdict on a twin from before this hearing calls for a review of it
+	Refuting *Refuting
+
 	Asked, Accepted, Ended Moment
 	Reheard                Moment // after an earlier upgrade
 
 	// Only one that has ended has these.
+	Rules               int // under which it did, or 0 before rules 4
 	Bound               record.Binding
 	Paid                int64
 	Note, Cause, Reason string
+}
+
+// Refuting is a try in a hold that left no answer, and showed the count that the hold keeps to be wrong.
+type Refuting struct {
+	Round
+	Cause, Reason string
 }
 
 // An Edition is the one of its policy that a question was asked under.
@@ -67,6 +80,7 @@ type Round struct {
 	Wordings []Hearing
 	Decided  Moment
 	Articles []Article
+	Carried  bool   // it was counted under still earlier rules than those that stored it
 	Without  string // the worst link that it did without: missing, down or ""
 
 	// What it found, if it passed.
@@ -174,9 +188,10 @@ type Passage struct {
 
 // An Article is one that the seats named.
 type Article struct {
-	_       struct{} `cbor:",toarray"`
-	Address string
-	Relied  bool
+	Address   string
+	Relied    bool  // an honest seat is known to be among them
+	Spoke     bool  // its own text said something
+	Published int64 // in Unix seconds, or 0
 }
 
 // An Appeal is one that was acknowledged.
@@ -193,5 +208,6 @@ type Appeal struct {
 	// If it was held for a link:
 	HeldSince Moment
 	HeldUntil time.Duration
-	Kept      *Round // the count without the link, unless that has come to stand
+	Untried   time.Duration // it lasts so much longer, since its tries could not be made
+	Kept      *Round        // the count without the link, unless that has come to stand
 }

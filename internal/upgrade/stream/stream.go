@@ -43,6 +43,7 @@ type Head struct {
 
 	// The emergency orders so far on each application and policy. An odd number means that one is in force.
 	Suspensions, Quarantines map[string]uint64
+	Closures                 uint64 // the same, for the orders that close and open the whole network
 }
 
 // A Moment is a place on the log. The zero Moment means "not yet".
@@ -110,6 +111,9 @@ type Policy struct {
 	Watch     *Watch
 	Moves     []Move // oldest first
 	Proposal  *Proposal
+	Unagreed  []Unagreed // nil if its rules kept no more than the proposal
+	IsRefined bool       // it pays once, and is known to await no rest of an award that was given on bounds
+	Memory    Memory
 
 	Positions, Questions uint64        // handed out, and asked, so far
 	HolderOwes           time.Duration // when its holder's ration will be whole again
@@ -123,7 +127,17 @@ type Move struct {
 	Earlier  string // keep, offer or replace
 	Template string
 	Params   [][]byte // by revision
+	Later    [][]byte // and those of the revisions since
 	Outdated bool
+	Agreed   bool  // it had its claimant's consent wherever rules 4 ask for that
+	Notice   int64 // when the day on which it came was over, or 0
+}
+
+// Unagreed is a move that was proposed, and not made.
+type Unagreed struct {
+	_      struct{} `cbor:",toarray"`
+	Digest [32]byte // SHA-256 of its JSON
+	Moves  int      // that the policy had had
 }
 
 // A Proposal is a move that waits for consent.
@@ -139,6 +153,16 @@ type Revision struct {
 	Params          []byte // nil if they are those before
 	State           []byte // of the whole period, in the revision that begins it
 	Paid            int64  // by the results under this version
+
+	Credit  int64 // that its incidents gave up, to bear an aggregate deductible in place of later ones
+	Standby *Standby
+}
+
+// A Standby is the state that a period of cover would have without one of its incidents.
+type Standby struct {
+	_      struct{} `cbor:",toarray"`
+	Anchor int64    // of that incident
+	State  []byte
 }
 
 // An Incident is all that a policy counts as the same one. Its times are in Unix seconds.
@@ -152,6 +176,46 @@ type Incident struct {
 	Moves       int      // before the edition that gave its anchor
 	Loose       bool     // beginnings joined it from twice the tolerance away, and left no mark
 	Withheld    []Withheld
+
+	// Payments is nil before rules 4. Otherwise it takes the place of Award, Edges and Withheld.
+	Payments *Payments
+}
+
+// Payments are all that an incident has been awarded and paid.
+type Payments struct {
+	Portions  []Portion
+	Offers    []Offer
+	Edges     [2]Tally // of the beginnings near each end of its hours
+	Filled    [2]int64 // the earliest and the latest of the last beginning that added to it
+	IsPartial bool     // it has had only what it adds to its neighbours
+
+	// An earlier upgrade set these.
+	Carried  bool
+	Extent   int64 // how far from its anchor a beginning had been settled
+	Untraced []int // the revisions that it may have been paid under, if nobody can tell
+}
+
+// A Tally is an award, what the template's pay left of it, and what the limit left of that.
+type Tally struct {
+	_                   struct{} `cbor:",toarray"`
+	Awarded, Owed, Paid int64
+}
+
+// A Portion is what an incident has had under one revision.
+type Portion struct {
+	_        struct{} `cbor:",toarray"`
+	Revision int      // or -1 if that is not known
+	Had      Tally
+	Charged  int64  // to that revision's limit
+	Met      []byte // the state that it first met, if that holds an aggregate deductible
+}
+
+// An Offer is what an edition that was only offered gave for one beginning.
+type Offer struct {
+	_        struct{} `cbor:",toarray"`
+	Began    [2]int64
+	Revision int
+	Had      Tally
 }
 
 // A Result is what a final answer came to.
@@ -188,6 +252,9 @@ type Watch struct {
 	Misses       int   // claims for as much that fell short
 	Unasked      int   // periods behind the finding that are yet to have a claim
 	Rested       int64 // another needs a finding from after this
+	Sought       int64 // when the incident that those claims were for began
+	IsBehind     bool  // the last was for a loss that the finding may hide
+	Behind       Effort
 
 	// All of an owner's policies on one subject have the same of these.
 	Finding        []byte    // the answer that a sure count last settled, as JSON
@@ -196,6 +263,14 @@ type Watch struct {
 	Lapsed         bool // it found only silence, past the deadline
 	Tokens         record.Tokens
 	Opened         uint64 // claims, in all
+}
+
+// An Effort is a watch's Sought, Misses and Rested again, for the claims behind its finding.
+type Effort struct {
+	_      struct{} `cbor:",toarray"`
+	Sought int64
+	Misses int
+	Rested int64
 }
 
 // Sampled is a packed vote, and how many seats gave it.
