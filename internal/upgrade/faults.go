@@ -15,6 +15,7 @@ var faults = []fault{
 	{"interval=1m&limit=1&", "where:", "like price_at_noon, it takes a later candle if there is none at the time"},
 	{"interval=1h&limit=1000&", "where:", "like price_reached, it counts the hour after its end, and misses all after 1,000 hours"},
 	{"at: properties.mag", "properties.type", "like earthquake_cover, it pays for explosions, quarry blasts and deleted events"},
+	{"at: properties.mag", "ids:", "like earthquake_cover, it has no ids, by which an appeal tells a shock that was revised from its aftershocks"},
 	{"By how many minutes was flight", "cancelled", "like flight_delay, its prompt does not ask for the delay on arrival, or rule out a cancelled flight"},
 	{"What level of wildfire evacuation", "drill", "like wildfire_order, its prompt does not rule out a drill, or count an order that has been lifted"},
 	{"and for how many hours in all?", "hours that have passed", "like port_closure, its prompt does not rule out hours that are only forecast"},

@@ -21,7 +21,7 @@ func TestARequestAfterTheLastSealCounts(t *testing.T) {
 	var batch record.Batch
 	batch.Requests = []record.Request{cancel}
 
-	old := &source{format: legacy.Format5, epoch: only, link: record.Link{Height: 14}}
+	old := &source{Checkpoint: new(legacy.Checkpoint), format: legacy.Format5, epoch: only, link: record.Link{Height: 14}}
 	after := aftermath{source: old, signers: map[uint64]validators{14: {0: true}}, carriers: validators{}}
 	after.read(order.Block{Height: 20, Entries: [][]byte{batch.Sign(record.Network{}, key)}})
 	if len(old.untaken) != 1 || !strings.Contains(after.unstored(), "block 20") {
@@ -29,5 +29,23 @@ func TestARequestAfterTheLastSealCounts(t *testing.T) {
 	}
 	if old.format = legacy.Format4; after.unstored() != "" {
 		t.Errorf("rules 2 sealed no refusal, and yet %s", after.unstored())
+	}
+}
+
+func TestOnlyANewVoteToOpenSpoilsTheStopOfAClosedNetwork(t *testing.T) {
+	old := &source{format: legacy.Format6, Checkpoint: new(legacy.Checkpoint)}
+	old.Head.Closures = 1
+	vote := record.OrderBody{Validator: 2, Action: record.Reopen, Target: record.WholeNetwork, Serial: 1}
+	voting := legacy.Entry{From: 2, Requests: []record.Request{{Kind: record.Order, Body: vote.Encode()}}}
+	_, key, _ := ed25519.GenerateKey(nil)
+	voting.Requests[0].Sign(record.Network{}, key)
+	if old.callsForSeal(legacy.Entry{From: 2, Reads: true, Requests: []record.Request{{Kind: record.Cancel, Until: 1}}}) {
+		t.Error("a liar spoils it with what a closed network passes over")
+	}
+	if !old.callsForSeal(voting) {
+		t.Error("a vote to open the network goes unnoticed")
+	}
+	if old.Votes = []record.OrderBody{vote}; old.callsForSeal(voting) {
+		t.Error("a liar spoils it by voting again")
 	}
 }

@@ -30,7 +30,7 @@ func check(t *testing.T, errs ...error) {
 func TestEarlierExamplesStillRunAndTheFaultyAreKnown(t *testing.T) {
 	sound := []string{"bounty", "event_market", "inspection_score", "port_reports", "who_won"}
 	files, _ := filepath.Glob("testdata/rules-*/*.yaml")
-	if len(files) != len(faults)+len(sound)+1 { // Both earthquake_covers have one fault.
+	if len(files) != len(faults)+len(sound)+1 { // The first two earthquake_covers have the same fault.
 		t.Fatalf("there are %d examples and recipes", len(files))
 	}
 	for _, file := range files {

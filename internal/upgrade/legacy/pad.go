@@ -19,7 +19,7 @@ func Decode(encoded []byte, v any) error {
 	return record.Decode(record.Encode(pad(plain, reflect.TypeOf(v).Elem())), v)
 }
 
-// padded has [Decode] reach a value within a map.
+// padded has [Decode] reach a value within a map, or within a struct that embeds another.
 type padded[T any] struct{ is T }
 
 func (p *padded[T]) UnmarshalCBOR(encoded []byte) error { return Decode(encoded, &p.is) }

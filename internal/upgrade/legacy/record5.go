@@ -108,13 +108,15 @@ type hearing5 struct {
 type appeal5 struct {
 	_ struct{} `cbor:",toarray"`
 	appeal
-	Hold struct {
-		_       struct{} `cbor:",toarray"`
-		Since   stream.Moment
-		Until   time.Duration
-		Untried time.Duration `since:"6"`
-		Kept    *round5
-	}
+	Hold padded[hold5]
+}
+
+type hold5 struct {
+	_       struct{} `cbor:",toarray"`
+	Since   stream.Moment
+	Until   time.Duration
+	Untried time.Duration `since:"6"`
+	Kept    *round5
 }
 
 var (
@@ -175,10 +177,10 @@ func (q *question5) plain() (_ *stream.Question, failure error) {
 		plain.Rounds = append(plain.Rounds, round(&q.Rounds[i]))
 	}
 	for _, a := range q.Appeals {
-		appeal := a.plain()
-		appeal.HeldSince, appeal.HeldUntil, appeal.Untried = a.Hold.Since, a.Hold.Until, a.Hold.Untried
-		if a.Hold.Kept != nil {
-			appeal.Kept = new(round(a.Hold.Kept))
+		appeal, hold := a.plain(), a.Hold.is
+		appeal.HeldSince, appeal.HeldUntil, appeal.Untried = hold.Since, hold.Until, hold.Untried
+		if hold.Kept != nil {
+			appeal.Kept = new(round(hold.Kept))
 		}
 		plain.Appeals = append(plain.Appeals, appeal)
 	}
