@@ -116,12 +116,15 @@ def drill(net: Network, new: str) -> None:
     assert [process.wait() for process in [upgrade("shared", 2), *others]] == [0] * len(net.up)
     say(f"upgraded in {time.time() - stopped:.1f} s, though one was killed; neither program started on its half")
     assert upgrade("shared", 3).wait() == 0
+    if net.can_close:  # `dev` publishes its examples as it starts, which a closed network does not take.
+        net.program = new
+        each(net.start, net.up)
+        net.order("open", "network")
+        each(net.stop, net.up)
     net.open(new)
     say(f"all are ready, {time.time() - stopped:.1f} s after the stop")
 
     before = len(load.acknowledged)
-    if net.can_close:
-        net.order("open", "network")
     each(lambda app: net.order("resume", app), ["demo", "acme"])
     each(lambda policy: net.order("release", policy), book.quarantined + [f"p{i}" for i in range(12)])
     until(lambda: len(load.acknowledged) > before + 100)
