@@ -9,10 +9,15 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 func TestALinkOfTheStatedLengthIsTaken(t *testing.T) {
+	virtual.Test(t, testALinkOfTheStatedLengthIsTaken)
+}
+
+func testALinkOfTheStatedLengthIsTaken(t *testing.T) {
 	n := newNetwork(t)
 	const site = "http://a.example/"
 	for size, status := range map[int]int{record.MaxLink: 202, record.MaxLink + 1: 422} {
@@ -22,6 +27,10 @@ func TestALinkOfTheStatedLengthIsTaken(t *testing.T) {
 }
 
 func TestAFirstVersionIsFoundByItsNumberToo(t *testing.T) {
+	virtual.Test(t, testAFirstVersionIsFoundByItsNumberToo)
+}
+
+func testAFirstVersionIsFoundByItsNumberToo(t *testing.T) {
 	n := newNetwork(t)
 	n.expect(0, "POST /v1/contracts/kessa/questions", `{"args":{}}`, 202, "", "Idempotency-Key: k")
 	n.expect(0, "GET /v1/questions/totals?template=port_closure@1", "", 200, `"count":1`)
@@ -30,6 +39,10 @@ func TestAFirstVersionIsFoundByItsNumberToo(t *testing.T) {
 }
 
 func TestABookOfShortRowsIsLoaded(t *testing.T) {
+	virtual.Test(t, testABookOfShortRowsIsLoaded)
+}
+
+func testABookOfShortRowsIsLoaded(t *testing.T) {
 	n := newNetwork(t)
 	_, err := n.client().Publish(t.Context(), []byte(`
 name: gate
@@ -51,6 +64,10 @@ pays: once
 }
 
 func TestASlowBodyIsNotRefused(t *testing.T) {
+	virtual.Test(t, testASlowBodyIsNotRefused)
+}
+
+func testASlowBodyIsNotRefused(t *testing.T) {
 	n := newNetwork(t)
 	const late = 6 * time.Second // more than huma allows unless it is told
 	body, sender := io.Pipe()
@@ -61,7 +78,7 @@ func TestASlowBodyIsNotRefused(t *testing.T) {
 	request, err := http.NewRequest(http.MethodPost, n.urls[0]+"/v1/contracts/kessa/questions", body)
 	check(t, err)
 	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Idempotency-Key": {"k"}, "Content-Type": {"application/json"}}
-	response, err := http.DefaultClient.Do(request)
+	response, err := virtual.Client(n.t).Do(request)
 	check(t, err)
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusAccepted {
@@ -85,6 +102,10 @@ func TestARefusalAndBadUsageHaveTheirOwnExitCodes(t *testing.T) {
 }
 
 func TestAChangeOfManyIgnoresNoListOfIDs(t *testing.T) {
+	virtual.Test(t, testAChangeOfManyIgnoresNoListOfIDs)
+}
+
+func testAChangeOfManyIgnoresNoListOfIDs(t *testing.T) {
 	n := newNetwork(t)
 	change := client.PolicyChange{Contracts: []string{"another"}, Filter: client.PolicyFilter{Prefix: "kes"}, Cancel: new(client.Cancellation)}
 	if _, err := n.client().ChangeAll(t.Context(), change, false); err == nil {
@@ -94,6 +115,10 @@ func TestAChangeOfManyIgnoresNoListOfIDs(t *testing.T) {
 }
 
 func TestATemplateIsTakenHoweverJSONSpellsIt(t *testing.T) {
+	virtual.Test(t, testATemplateIsTakenHoweverJSONSpellsIt)
+}
+
+func testATemplateIsTakenHoweverJSONSpellsIt(t *testing.T) {
 	source := `{name: t, sources: '[\"http://a.example\", \"http://b.example\"]', prompt: p, award: '0', answer: {a: bool}, equivalence: {a: exact}}\n#`
 	newNetwork(t).expect(0, "POST /v1/templates", `{"source":"`+source+strings.Repeat(`\u003e`, 64<<10-len(source))+`"}`, 202, "")
 }

@@ -12,6 +12,7 @@ import (
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
@@ -97,7 +98,7 @@ func (s script) restart() {
 func (s script) call(turns ...int64) {
 	cfg := s.victim.cfg
 	for _, turn := range turns {
-		caller, err := mesh.Listen(freeAddr(s.t), s.member(turn).Key)
+		caller, err := mesh.ListenOn(virtual.Net(s.t), freeAddr(s.t), s.member(turn).Key)
 		s.must(err)
 		s.t.Cleanup(func() { caller.Close() })
 		caller.SetMembers([]mesh.Member{{Number: cfg.Self, Key: s.victim.public(), Addr: cfg.Listen}})
@@ -122,8 +123,7 @@ func (s script) call(turns ...int64) {
 func TestARestartDoesNotMakeANodeWithOldDataForgetItsLock(t *testing.T) {
 	t.Parallel()
 	for name, restarts := range map[string]bool{"control, it is left running": false, "it is restarted once more": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		virtual.RunParallel(t, name, func(t *testing.T) {
 			s := newScript(t)
 			x := s.propose(0, "x")
 			s.hear(0, prevote, x, turnL, turnB)
@@ -187,7 +187,10 @@ func plainPolka(s script, x types.BlockID) { s.hear(0, prevote, x, turnL, turnB)
 
 // L prevotes twice, so A locks only because it is shown the polka whole. Its notes do not say that it was.
 func TestAPlainRestartKeepsALockThatADoubleVoterHid(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testAPlainRestartKeepsALockThatADoubleVoterHid)
+}
+
+func testAPlainRestartKeepsALockThatADoubleVoterHid(t *testing.T) {
 	s, _ := lockedScript(t, func(s script, x types.BlockID) {
 		s.hear(0, prevote, nothing, turnL)
 		polka := s.votes(2, prevote, x)
@@ -203,7 +206,10 @@ func TestAPlainRestartKeepsALockThatADoubleVoterHid(t *testing.T) {
 // A is locked on X, and lags. It hears the polka for Y of round 1 before it enters that round, and leaves
 // without voting in it. If it stays locked, it and the two that are locked on Y never agree again.
 func TestALockEndsAtALaterPolkaInARoundThatWasSkipped(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testALockEndsAtALaterPolkaInARoundThatWasSkipped)
+}
+
+func testALockEndsAtALaterPolkaInARoundThatWasSkipped(t *testing.T) {
 	s, _ := lockedScript(t, plainPolka)
 	_, y := s.block(1, "y")
 	s.hear(1, prevote, y, turnL, turnB, turnC)
@@ -218,7 +224,10 @@ func TestALockEndsAtALaterPolkaInARoundThatWasSkipped(t *testing.T) {
 
 // A locks on X again in round 1, whose proposal it never saw. Others may have locked on another block in between.
 func TestEveryPolkaThatANodeHasActedOnIsShown(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testEveryPolkaThatANodeHasActedOnIsShown)
+}
+
+func testEveryPolkaThatANodeHasActedOnIsShown(t *testing.T) {
 	s, x := lockedScript(t, plainPolka)
 	s.hear(0, precommit, nothing, turnL, turnB, turnC)
 	s.reach(1, cstypes.RoundStepPrevote)
@@ -234,7 +243,10 @@ func TestEveryPolkaThatANodeHasActedOnIsShown(t *testing.T) {
 
 // Replaying the notes panics, as it did for whatever put them there.
 func TestNotesThatCannotBeReplayedAreDropped(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testNotesThatCannotBeReplayedAreDropped)
+}
+
+func testNotesThatCannotBeReplayedAreDropped(t *testing.T) {
 	s, _ := lockedScript(t, plainPolka)
 	s.configs[s.victim.cfg.Self].Proposed = func(Block) { panic("a poisoned note") }
 	s.restart()
@@ -256,7 +268,7 @@ func takeStands(t *testing.T, member Config, said func(askersRound int32) stand)
 }
 
 func takeStandsByAsker(t *testing.T, member Config, said func(asker int, round int32) stand) *mesh.Mesh {
-	m, err := mesh.Listen(member.Members[member.Self].Addr, member.Key)
+	m, err := mesh.ListenOn(member.Sockets, member.Members[member.Self].Addr, member.Key)
 	if err != nil {
 		t.Fatal(err)
 	}
