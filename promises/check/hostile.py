@@ -63,6 +63,7 @@ class Hostile:
     async def costly(self):
         """Large templates, long lists of policies that fail at their last, and bodies that are too large or too deep."""
         await self.enrol()
+        nested: list
         c, until, nested, answered = self.c, now() + self.dice.uniform(8, 16), [], set()
         for _ in range(200):
             nested = [nested]

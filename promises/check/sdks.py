@@ -53,11 +53,13 @@ def trimmed(outcome):
 class Driver:
     async def start(self, command, setup):
         self.process = await asyncio.create_subprocess_exec(*command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, limit=1 << 24, preexec_fn=die_with_parent)
+        assert self.process.stdin
         self.process.stdin.write(compact(setup).encode() + b"\n")
         self.numbers, self.calls, self.listening = itertools.count(), {}, asyncio.ensure_future(self.listen())
         return self
 
     async def listen(self):
+        assert self.process.stdout
         while line := await self.process.stdout.readline():
             outcome = json.loads(line)
             self.calls[outcome.pop("n")].put_nowait(outcome)
@@ -69,6 +71,7 @@ class Driver:
         if self.listening.done():
             raise Broken("an SDK's process has stopped")
         self.calls[n := next(self.numbers)] = asyncio.Queue()
+        assert self.process.stdin
         self.process.stdin.write(compact({"n": n, **order}).encode() + b"\n")
         return self.calls[n]
 
@@ -82,6 +85,7 @@ class Sdks:
     async def start(self):
         """Returns the streams, which never end."""
         commands = {"go": [self.programs + "/drivers"], "typescript": ["node", HERE + "/drivers/main.mjs"], "python": [PYTHON, HERE + "/drivers/main.py"]}
+        replies: dict
         liar, replies, setup = self.c.node(), {}, {"network": self.status["network"], "public_key": self.status["public_key"], "token": self.c.token(APP)}
         for sdk in self.booked:
             self.c.strike(f"lies to {sdk}", 0)

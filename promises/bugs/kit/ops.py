@@ -17,6 +17,7 @@ import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.abspath("promises/check"))
@@ -68,6 +69,7 @@ class World(http.server.BaseHTTPRequestHandler):
     """A proxy that serves pages, an honest model that repeats the facts on a page, and a webhook's receiver."""
 
     protocol_version = "HTTP/1.1"
+    server: Any  # a Server
 
     def log_message(self, *_):
         pass
@@ -91,7 +93,7 @@ class World(http.server.BaseHTTPRequestHandler):
             return self.reply(200)
         self.server.models_free.wait()
         found = re.search(r"The record of it is (\{.*?\}) as filed", "\n".join(m["content"] for m in body["messages"]))
-        text = {"answer": json.loads(found[1]), "quote": found[0]} if found else {"answer": "not_reported", "quote": ""}
+        text: dict[str, Any] = {"answer": json.loads(found[1]), "quote": found[0]} if found else {"answer": "not_reported", "quote": ""}
         if re.search(r"<(first|second)-\w+>|whether the text meets", json.dumps(body["messages"])):
             text = {"answer": True}
         self.reply(
@@ -105,6 +107,10 @@ class World(http.server.BaseHTTPRequestHandler):
 
 class Server(http.server.ThreadingHTTPServer):
     request_queue_size = 512
+    pages: dict
+    heard: list
+    hooks_down: bool
+    models_free: threading.Event
 
     def handle_error(self, *_):
         pass
@@ -160,7 +166,7 @@ class Net:
         return env
 
     def spawn(self, *args, program=None, log=None):
-        args = [str(a) for a in args]
+        args = tuple(map(str, args))
         out = open(self.dir / log, "a") if log else subprocess.PIPE
         child = subprocess.Popen([program or self.program, *args], stdin=subprocess.DEVNULL, stdout=out, stderr=subprocess.STDOUT, text=True, cwd=self.dir, env=self.environment(args))
         self.children.append(child)
@@ -233,7 +239,7 @@ class Net:
             ),
             range(n),
         )[0]
-        self.env.update(TALLYHALL_NETWORK=re.search(r"network +(\w{32,})", out)[1], TALLYHALL_PUBLIC_KEY=re.search(r"public key +(\w+)", out)[1])
+        self.env.update(TALLYHALL_NETWORK=re.findall(r"network +(\w{32,})", out)[0], TALLYHALL_PUBLIC_KEY=re.findall(r"public key +(\w+)", out)[0])
         for v in range(n):
             self.settings(v, **settings)
         self.start(*range(n))
