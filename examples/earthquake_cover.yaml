@@ -5,6 +5,7 @@ about: >-
   We pay by magnitude if the named agency records an earthquake with its epicentre
   in the insured area during the period of cover. All shocks within 168 hours of the
   first that is paid are one event. If a later one is stronger, we pay the difference.
+  We go by the figures that the agency has reviewed, and wait for those.
 
 params:
   feed: {type: url, about: "A GeoJSON feed such as the USGS's: https://earthquake.usgs.gov/earthquakes/feed/v1.0/summary/2.5_week.geojson"}
@@ -41,7 +42,7 @@ sources:
       sig, net, code, ids, sources, types, nst, dmin, rms, gap, magType, title]
     row:
       kind: {type: text, at: properties.type, default: earthquake}
-      status: {type: text, at: properties.status, default: automatic}
+      status: {type: text, at: properties.status, default: reviewed}
       magnitude: {type: number, at: properties.mag, default: 0, max: 9.8} # Some catalogues write 9.9 or 99 for none.
       time: {type: time, at: properties.time, unit: milliseconds}
       longitude: {type: number, at: geometry.coordinates.0, min: -360, max: 360} # Some feeds count on past 180.
@@ -55,7 +56,15 @@ sources:
         params.west - 360.0 <= row.longitude && row.longitude <= params.east - 360.0) &&
       (!has(args.day) || date(row.time, "UTC") == args.day) &&
       args.from <= row.time && row.time < args.before
-    sort: -row.magnitude
+    # A machine's first figure may be far out, or of no earthquake at all, and two networks may each list
+    # one shock. So reviewed rows come first, and the strongest of them is the answer. But there is none
+    # while a stronger shock awaits review, unless that is so close in time and size as to be its duplicate.
+    sort: >-
+      (row.status.lowerAscii() in ["reviewed", "manual", "confirmed"] ? 0.0 : 100.0) - row.magnitude
+    silent: >-
+      size(rows) == 0 || !(rows[0].status.lowerAscii() in ["reviewed", "manual", "confirmed"]) ||
+      rows.exists(r, r.magnitude > rows[0].magnitude &&
+        (r.magnitude > rows[0].magnitude + 1.0 || r.time < rows[0].time - minutes(2) || r.time > rows[0].time + minutes(2)))
     answer:
       magnitude: rows[0].magnitude
       began: rows[0].time

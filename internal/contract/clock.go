@@ -7,7 +7,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"github.com/tallyhall/tallyhall/internal/web/notation"
 )
@@ -34,75 +33,117 @@ func showsMoment(page string, t time.Time) bool {
 		return showsClock(page, t.Hour(), t.Minute())
 	}
 	day := regexp.MustCompile(`\b0?` + strconv.Itoa(t.Day()) + `(\D|$)`)
-	sentences := strings.Split(endOfSentence.ReplaceAllString(page, "$0\n"), "\n")
+	sentences := strings.Split(endOfSentence.ReplaceAllString(withPlainDigits(page), "$0\n"), "\n")
 	return slices.ContainsFunc(sentences, func(s string) bool { return day.MatchString(s) && showsClock(s, 0, 0) })
-}
-
-// clockTime finds an hour, its minutes and what follows them, as in 18:30, 18.30, 18h30, 1830 hrs, 6 pm, 18 Uhr or 18時.
-var clockTime = regexp.MustCompile(`(?:\b|\dt)(\d\d?)(?:(?:[:.時时]| ?h ?)?(\d\d))?(?::\d\d)?(?: ?(a\.?m\b|p\.?m\b|o.clock|hours|hrs|uhr|uur|utc|gmt|[hz]\b|[時时点])|\b)`)
-
-var hoursInWords = strings.NewReplacer("afternoon", "", "noon", " 12:00 pm ", "midday", " 12:00 pm ", "midnight", " 0:00 ")
-
-// stretchesOfDigits returns the parts of a page in which a clock time can lie, since each begins with a digit.
-func stretchesOfDigits(page string) (stretches []string) {
-	const reach = len(" o’clock") + utf8.UTFMax // more than a match looks at after its last digit
-	for i := 0; i < len(page); i++ {
-		if !isDigit(page[i]) {
-			continue
-		}
-		start := max(i-1, 0)
-		for lastDigit := i; i < len(page) && i <= lastDigit+reach; i++ {
-			if isDigit(page[i]) {
-				lastDigit = i
-			}
-		}
-		stretches = append(stretches, page[start:i])
-		i--
-	}
-	return stretches
-}
-
-func showsClock(page string, hour, minute int) bool {
-	page = strings.ToLower(page)
-	if strings.Contains(page, "noon") || strings.Contains(page, "mid") {
-		page = hoursInWords.Replace(page)
-	}
-	return slices.ContainsFunc(stretchesOfDigits(page), func(text string) bool { return mayHaveHour(text, hour) && hasClock(text, hour, minute) })
 }
 
 const noon = 12
 
-// mayHaveHour reports whether one digit of a text, or two, are an hour on a clock's face.
-func mayHaveHour(text string, hour int) bool {
-	tens := 0
-	for _, c := range []byte(text) {
-		if !isDigit(c) {
-			tens = 0
-			continue
+// showsClock reports whether a page writes a time of day, in figures or in words. It only has to tell a time
+// that a model has read from one that it has guessed, so "6.30" shows 18:30 too, unless the page says "am".
+func showsClock(page string, hour, minute int) bool {
+	return hasClock(inFigures(page), hour, minute)
+}
+
+// hasClock tries each number in a text as the start of a time.
+func hasClock(text string, hour, minute int) bool {
+	for start := 0; start < len(text); start++ {
+		end := start
+		for end < len(text) && isDigit(text[end]) {
+			end++
 		}
-		digit := int(c - '0')
-		if digit == hour%noon || (tens+digit)%noon == hour%noon {
+		isPartOfFigure := start > 1 && isDigit(text[start-2]) && (text[start-1] == ':' || text[start-1] == '.')
+		if mayBeHour(text[start:end], hour) && !isPartOfFigure && clockAt(text[:start], text[start:end], text[end:]).shows(hour, minute) {
 			return true
 		}
-		tens = 10 * digit
+		start = end
 	}
 	return false
 }
 
-func hasClock(text string, hour, minute int) bool {
-	return slices.ContainsFunc(clockTime.FindAllStringSubmatch(text, -1), func(match []string) bool {
-		hours, _ := strconv.Atoi(match[1])
-		minutes, _ := strconv.Atoi(match[2]) // None is 0.
-		switch {
-		case strings.Trim(match[0], "0123456789") == "", match[2] == "" && slices.Contains([]string{"", "hours", "hrs"}, match[3]):
-			return false // It is only a number, such as a year.
-		case strings.HasPrefix(match[3], "a"):
-			hours %= noon
-		case strings.HasPrefix(match[3], "p"):
-			hours = hours%noon + noon
-		case hours+noon == hour: // as in "6.30 in the evening"
-			hours = hour
-		}
-		return hours == hour && minutes == minute
-	})
+// mayBeHour reports whether some digits, with or without minutes, are an hour on a clock's face.
+func mayBeHour(digits string, hour int) bool {
+	if digits == "" || len(digits) > len("1830") {
+		return false
+	}
+	number, _ := strconv.Atoi(digits)
+	if len(digits) > len("18") {
+		number /= 100
+	}
+	return number%noon == hour%noon
+}
+
+// A writtenClock is a time as a page has it. The zero value is none.
+type writtenClock struct {
+	isTime       bool
+	hour, minute int
+	rest         string // of the page
+}
+
+func (c writtenClock) shows(hour, minute int) bool {
+	if !c.isTime || c.minute != minute || c.hour > 2*noon {
+		return false
+	}
+	if c.hour == 0 || c.hour > noon {
+		return c.hour%(2*noon) == hour
+	}
+	half := meridiem.FindStringSubmatch(c.rest)
+	return c.hour%noon == hour%noon && (half == nil || (half[1] == "p") == (hour >= noon))
+}
+
+// These are the words around a number that make it a time of day. Many also name a duration, which must not pass for one.
+const (
+	zoneNames = `utc|gmt|z|[ecmp][sd]?t|a[ekcw]?[sd]t|hst|bst|[cew]es?t|mes?z|msk|ist|jst|kst|hkt|sgt|nz[sd]t|sast|brt|wib|local time|lt`
+	amOrPm    = `([ap])\.? ?m(?:` + zoneNames + `)?\b`
+	// oClock follows only a time of day, and hoursLong may also follow a duration.
+	oClock    = `o.?clock|uhr|uur|órakor|बजे|বাজে|น\.|นาฬิกา|โมง|[πμ]\.?μ|[時时点點시]|h`
+	hoursLong = `hours|hrs|horas?|hs|heures?|час(?:ов|а)?|ч|годин[іи]?|hodin|óra|giờ`
+	partOfDay = `in the (?:morning|afternoon|evening)|at night|this (?:morning|afternoon|evening)|tonight|d[ea] (?:la )?(?:mañana|manhã|tarde|noche|noite|madrugada)|` +
+		`du (?:matin|soir)|del (?:mattino|pomeriggio)|di sera|утра|вечера|ночи|صباح|مساء`
+	endOfWord = `(?:$|[^a-zà-ÿа-я間间간])`
+)
+
+var (
+	meridiem = regexp.MustCompile(`^ ?` + amOrPm)
+
+	// What may follow an hour: ":30", "h30", " heures 30", "点半"; or, after words such as "kl.", also ",30" or "-30".
+	plainMinutes  = regexp.MustCompile(`^[:.∶ugh](\d\d)(?::\d\d)?(?:$|(\D))`)
+	looseMinutes  = regexp.MustCompile(`^(?:[,-]| [yeи] | et )(\d\d)(?:$|(\D))`)
+	wordedMinutes = regexp.MustCompile(`^ ?(?:` + oClock + `|` + hoursLong + `) ?(?:[yeи] |et )?(?:(\d\d)(?:$|\D)|(\d) ?[分분])`)
+
+	followsTime     = regexp.MustCompile(`^ ?(?:` + amOrPm + `|(?:` + oClock + `|utc|gmt|z)` + endOfWord + `|` + partOfDay + `)`)
+	followsHours    = regexp.MustCompile(`^ ?(?:` + hoursLong + `)` + endOfWord)
+	followsInitials = regexp.MustCompile(`^ ?(?:` + zoneNames + `)\b`)
+
+	// precedesTime ends the text before a time of day, and precedesHours does if a word for hours follows the number.
+	precedesTime  = regexp.MustCompile(`(?:(?:^|[^\pL])(?:kl\.?|klo|kello|klokk[ae]n|klockan|alle|dalle|ore|a las?|[àá]s|godz\.?|godzinie|ora|saat|pukul|lúc)|ساعة|ساعت|בשעה|เวลา) ?$`)
+	precedesHours = regexp.MustCompile(`(?:^|[^\pL])(?:at|las|das|à|vers|dès|в|около|к|о|v|ve|vào) $`)
+)
+
+// clockAt reads the time that begins with some digits, if one does.
+func clockAt(before, digits, after string) writtenClock {
+	const reach = 40 // bytes, which is more than any of the expressions looks at
+	before, after = before[max(len(before)-reach, 0):], after[:min(len(after), reach)]
+	number, _ := strconv.Atoi(digits)
+	if len(digits) > len("18") { // as in 1830 hrs
+		isTime := followsTime.MatchString(after) || followsHours.MatchString(after) || followsInitials.MatchString(after)
+		return writtenClock{isTime, number / 100, number % 100, after}
+	}
+	withMinutes := func(m []string) writtenClock {
+		minute, _ := strconv.Atoi(m[1])
+		return writtenClock{true, number, minute, after[len(m[0])-len(m[2]):]}
+	}
+	if m := plainMinutes.FindStringSubmatch(after); m != nil {
+		return withMinutes(m)
+	}
+	isAnnounced := precedesTime.MatchString(before)
+	if m := looseMinutes.FindStringSubmatch(after); m != nil && (isAnnounced || precedesHours.MatchString(before)) {
+		return withMinutes(m)
+	}
+	isTime := isAnnounced || followsTime.MatchString(after) || followsHours.MatchString(after) && precedesHours.MatchString(before)
+	if m := wordedMinutes.FindStringSubmatch(after); m != nil && isTime {
+		minute, _ := strconv.Atoi(m[1] + m[2])
+		return writtenClock{true, number, minute, ""}
+	}
+	return writtenClock{isTime, number, 0, after}
 }

@@ -172,6 +172,33 @@ func TestTheEarthquakeExamplePaysOnlyForEarthquakes(t *testing.T) {
 	}
 }
 
+func TestTheEarthquakeExamplePaysOnlyOnReviewedFigures(t *testing.T) {
+	shock := func(magnitude float64, seconds int, status string) string {
+		return fmt.Sprintf(`{"properties":{"time":%d000,"mag":%v,"status":%q},"geometry":{"coordinates":[10,10,0]}}`, 1798761600+seconds, magnitude, status)
+	}
+	const anHour = 3600
+	reviewed := shock(6.6, 0, "reviewed")
+	for name, c := range map[string]struct {
+		shocks []string
+		want   string
+	}{
+		"a stronger duplicate":            {[]string{shock(7, 2, "automatic"), reviewed}, "5000"},
+		"an earlier duplicate":            {[]string{reviewed, shock(7.2, -40, "AUTOMATIC")}, "5000"},
+		"a duplicate of a weak shock":     {[]string{shock(6.1, 2, "automatic"), shock(5.7, 0, "reviewed")}, "0"},
+		"a duplicate that comes first":    {[]string{shock(7, 2, "automatic")}, silent},
+		"a status that is not known":      {[]string{shock(7, 2, "preliminary")}, silent},
+		"a strong shock awaits review":    {[]string{shock(4, 0, "reviewed"), shock(7, anHour, "automatic")}, silent},
+		"one just after a foreshock":      {[]string{shock(4, 0, "reviewed"), shock(7, 60, "automatic")}, silent},
+		"a weak aftershock awaits review": {[]string{reviewed, shock(5, anHour, "automatic")}, "5000"},
+		"both have been reviewed":         {[]string{reviewed, shock(7, anHour, "reviewed")}, "20000"},
+	} {
+		const params = `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":6,"payout":5000},{"magnitude":7,"payout":20000}]}`
+		if got := outcomeOnFeed(examples.Source("earthquake_cover"), params, `{"features":[`+strings.Join(c.shocks, ",")+`]}`); got != c.want {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
+
 func TestTheEarthquakeExampleTakesLongitudesPast180(t *testing.T) {
 	for place, want := range map[string]string{"181,10": "1000", "-179,10": "1000", "191,10": silent, "999,10": unclear, "-179,181": unclear} {
 		feed := `{"features":[{"properties":{"time":1798761600000,"mag":7.4},"geometry":{"coordinates":[` + place + `]}}]}`

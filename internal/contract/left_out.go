@@ -2,6 +2,7 @@ package contract
 
 import (
 	"slices"
+	"time"
 
 	"cel.dev/cel-go/common/types/ref"
 
@@ -56,6 +57,33 @@ func (t *Template) areTimesAsked(given uses) bool {
 		}
 	}
 	return given.params == 0 && given.args != 0
+}
+
+// clockSlack is how far a publisher's clock may be ahead of a validator's.
+const clockSlack = time.Hour
+
+// WithoutFuture returns a page of data without the rows whose incidents have yet to begin. Such a row is a plan
+// or a mistake, and is never paid. If it stayed, it could be the greatest, and hide an incident that has happened.
+func (c *Case) WithoutFuture(i int, page *source.Page, now time.Time) *source.Page {
+	t := c.template
+	if t.began < 0 {
+		return page
+	}
+	m, s, reader := c.readAgain(i, page.Values)
+	isFuture := func(value any) bool {
+		if s.row, _ = reader.read(value); s.row == nil {
+			return false
+		}
+		s.rows = newList([]ref.Val{s.row})
+		began, isDated := m.beginning(t, s)
+		return isDated && c.onClock(began).After(now.Add(clockSlack))
+	}
+	if !slices.ContainsFunc(page.Values, isFuture) {
+		return page
+	}
+	past := *page
+	past.Values = slices.DeleteFunc(slices.Clone(page.Values), isFuture)
+	return &past
 }
 
 // MapPage is [Case.MapAgain] for what [Case.RequestAgain] has brought. Rows that were left out can only take the place of silence.

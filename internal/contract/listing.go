@@ -33,15 +33,27 @@ type Listing struct {
 	Later   []source.Entry // the first on the subject from after the dates
 }
 
-// A Reach says whether lists can show that their site has published nothing else. That of several is the greatest.
+// A Reach says whether lists can show that their site has published nothing else. That of one source's lists is the greatest.
 type Reach uint8
 
 const (
-	NoReach     Reach = iota // it is too short to have dropped any entries, and shows nothing of the other lists
-	RolledOver               // it may have dropped entries from within the dates
-	ReachesBack              // to before the dates, which makes up for another list that does not
-	HasGaps                  // a part of it was not read
+	NoReach       Reach = iota // it is too short to have dropped any entries, and shows nothing of the other lists
+	RolledOver                 // it may have dropped entries from within the dates
+	ReachesBack                // to before the dates, which makes up for another list that does not
+	LacksOldParts              // a part that its index dates before them was not read. That date may be stale, and only another source makes up for it
+	HasGaps                    // a part of it was not read
 )
+
+// ReachOfAll returns that of a site, given the greatest among the lists of each of its sources.
+func ReachOfAll(sources []Reach) (all Reach) {
+	for _, r := range sources {
+		if r == LacksOldParts {
+			r = RolledOver
+		}
+		all = max(all, r)
+	}
+	return all
+}
 
 // ShowsSilence reports whether a site whose lists have no report has published none.
 func (r Reach) ShowsSilence() bool { return r == NoReach || r == ReachesBack }

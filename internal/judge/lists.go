@@ -67,11 +67,32 @@ func (j *Judge) follow(t *task, s *site, p *page) {
 		}
 		s = t.site(name) // A feed may be on another domain than its articles.
 	}
+	if p.isOld {
+		p.listing = withoutGaps(p.listing)
+	}
 	for _, e := range slices.Concat(p.listing.Beyond, p.listing.Barred) {
 		beyond := s.omit(p)
 		beyond.listed, beyond.fault = spanOf(e), evidence.Fault{Cause: record.ListShort, Detail: "its articles on the subject are too many, or one has no usable address"}
 	}
 	s.noteReach(p, j.followSublists(t, p), t.Appeal)
+}
+
+// withoutGaps returns the listing of an old part. What cannot be read of it may hide a report, but stops none that is found.
+func withoutGaps(l contract.Listing) contract.Listing {
+	isUndated := func(e source.Entry) bool { return e.Date.IsZero() }
+	if l.Reach.HasGap() || slices.ContainsFunc(slices.Concat(l.Beyond, l.Barred), isUndated) {
+		l.Reach = contract.LacksOldParts
+	}
+	l.Beyond, l.Barred, l.Since = slices.DeleteFunc(l.Beyond, isUndated), slices.DeleteFunc(l.Barred, isUndated), time.Time{}
+	return l
+}
+
+// doWithoutOld does the same for an old part that could not be read at all.
+func (s *site) doWithoutOld(t *task, p *page) {
+	if p.isOld && p.opened && (p.fault != noFault || p.fetch.got.Outcome != source.Read) {
+		p.fault, p.listing = noFault, contract.Listing{}
+		s.noteReach(p, contract.LacksOldParts, t.Appeal)
+	}
 }
 
 // An appeal is one stage of one question, whichever of its hearings a seat is on.
@@ -112,7 +133,9 @@ func (s *site) noteReach(list *page, reach contract.Reach, isAppeal bool) {
 	if s.unlisted == nil {
 		s.unlisted = s.omit(list)
 	}
-	s.reach, s.unlisted.fault = max(s.reach, reach), noFault
+	s.reaches = append(s.reaches, make([]contract.Reach, max(list.source+1-len(s.reaches), 0))...)
+	s.reaches[list.source] = max(s.reaches[list.source], reach)
+	s.reach, s.unlisted.fault = contract.ReachOfAll(s.reaches), noFault
 	if hidesReports := !s.reach.ShowsSilence() && !isAppeal; hidesReports || s.reach.HasGap() {
 		s.unlisted.fault = evidence.Fault{Cause: record.ListShort}
 	}
@@ -140,17 +163,22 @@ func (p *page) survey(articles *contract.Articles) *Chore {
 }
 
 // followSublists fetches the lists that a list names, and returns how far back the list goes without those.
+// Sites forget to update the dates in an index, so those only say which parts to read first. No part is taken for silent unread.
 func (j *Judge) followSublists(t *task, p *page) contract.Reach {
 	got, reach, followed := p.fetch.got, p.listing.Reach, 0
-	for _, index := range got.Indexes {
-		switch {
-		case !index.Date.IsZero() && t.brief.Articles.Early(index.Date):
-			reach = max(reach, contract.ReachesBack)
-		case p.kind == sublist || followed == source.MaxSublists || source.Site(index.URL) != got.Site():
-			reach = contract.HasGaps
-		default:
-			j.addAt(t, t.site(t.brief.Site(p.source)), t.brief.ListRequest(p.source, index.URL), &page{kind: sublist, source: p.source})
-			followed++
+	for _, takesOld := range [...]bool{false, true} {
+		for _, index := range got.Indexes {
+			isOld := p.isOld || !index.Date.IsZero() && t.brief.Articles.Early(index.Date)
+			switch {
+			case isOld != takesOld:
+			case p.kind != sublist && followed < source.MaxSublists && source.Site(index.URL) == got.Site():
+				j.addAt(t, t.site(t.brief.Site(p.source)), t.brief.ListRequest(p.source, index.URL), &page{kind: sublist, source: p.source, isOld: isOld})
+				followed++
+			case isOld:
+				reach = max(reach, contract.LacksOldParts)
+			default:
+				reach = contract.HasGaps
+			}
 		}
 	}
 	return reach

@@ -1,6 +1,7 @@
 package desk_test
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"strings"
@@ -465,6 +466,60 @@ func TestASitemapThatCannotShowTheWordsShowsNoSilence(t *testing.T) {
 			for _, site := range twoPapers {
 				s.serve(site+"/feed", c.feed)
 				s.serve(site+"/sitemap", c.sitemap)
+			}
+			s.expect(hearing{}, c.want)
+		})
+	}
+}
+
+// Sites forget to update the date that their index gives a sitemap.
+func TestAnIndexsDatesShowNoSilence(t *testing.T) {
+	var (
+		old         = urlset("/news/the-old-budget 2019-01-01")
+		withReport  = urlset("/news/the-old-budget 2019-01-01", "/news/kessa-port-is-closed 2020-01-13")
+		rolledOver  = rss("", item{"/news/48999", "Football", "2020-01-30T09:00:00Z"})
+		reachesBack = rss("", item{"/news/48100", "The budget", "2020-01-02T09:00:00Z"})
+		numbers     []string
+	)
+	for n := range 60 {
+		numbers = append(numbers, fmt.Sprint("/news/", 48000+n))
+	}
+	for name, c := range map[string]struct {
+		others      int    // old parts, which are dated later than the last if that is stale
+		dated       string // the last part
+		last, feed  http.HandlerFunc
+		other, want string
+	}{
+		"a stale part of a small index":                  {others: 1, last: withReport, want: paid},
+		"a stale part of a large index":                  {others: 40, last: withReport, want: waits},
+		"a large index, beside a feed that rolled over":  {others: 40, last: withReport, feed: rolledOver, want: waits},
+		"an old part that is missing":                    {others: 1, last: http.NotFound, want: waits},
+		"an old part that is an index":                   {others: 1, last: sitemapIndex("/deeper 2018-01-01"), want: waits},
+		"an old part with too many numbers":              {others: 1, last: urlset(numbers...), want: waits},
+		"control: a small index that is all old":         {others: 5, last: old, want: nothing},
+		"control: a feed reaches back for a large index": {others: 40, last: old, feed: reachesBack, want: nothing},
+		"control: a report in a large index":             {others: 40, dated: "2020-01-13", last: withReport, want: paid},
+		"control: a report beside missing old parts":     {others: 3, dated: "2020-01-13", last: withReport, other: "missing", want: paid},
+		"control: a report beside old numbers":           {others: 3, dated: "2020-01-13", last: withReport, other: "numbers", want: paid},
+	} {
+		t.Run(name, func(t *testing.T) {
+			template := byFeeds
+			if c.feed != nil {
+				template = strings.Replace(byFeeds, "articles:", `  - index: '["times", "tribune"].map(s, "http://" + s + ".example/rss")'`+"\narticles:", 1)
+			}
+			s := newSeat(t, template)
+			for _, site := range twoPapers {
+				parts := []string{"/last " + cmp.Or(c.dated, "2018-01-01")}
+				for n := range c.others {
+					parts = append(parts, fmt.Sprintf("/part%d 2019-01-01", n))
+					s.serve(fmt.Sprint(site, "/part", n), map[string]http.HandlerFunc{"": old, "missing": http.NotFound, "numbers": urlset(numbers...)}[c.other])
+				}
+				s.serve(site+"/feed", sitemapIndex(parts...))
+				s.serve(site+"/last", c.last)
+				s.serve(site+"/news/kessa-port-is-closed", article(monday, says53))
+				if c.feed != nil {
+					s.serve(site+"/rss", c.feed)
+				}
 			}
 			s.expect(hearing{}, c.want)
 		})

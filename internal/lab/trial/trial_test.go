@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 	"testing/fstest"
+	"time"
 
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -72,6 +73,22 @@ cases: [{args: {incident: gale}, asked: 2025-06-01, ` + c.more + `}]`)))
 	}
 	if _, err := ParseCases([]byte("cases: [{cover: {from: 2026-01-01, until: 2025-01-01}}]")); err == nil {
 		t.Error("a cover may end before it begins")
+	}
+}
+
+func TestAShockThatIsDatedInTheFutureHidesNoTrueOne(t *testing.T) {
+	trial, cases := example("earthquake_cover")
+	asked := time.Date(2025, time.March, 5, 12, 0, 0, 0, time.UTC)
+	shock := func(magnitude float64, at time.Time, status string) string {
+		return fmt.Sprintf(`{"properties":{"time":%d,"mag":%v,"status":%q},"geometry":{"coordinates":[22,38,0]}}`, at.UnixMilli(), magnitude, status)
+	}
+	for _, future := range []string{shock(7.5, asked.AddDate(8, 0, 0), "reviewed"), shock(7.5, asked.Add(3*time.Hour), "reviewed"), shock(7.5, asked.AddDate(0, 1, 0), "automatic")} {
+		feed := `{"features":[` + future + `,` + shock(6.3, asked.AddDate(0, 0, -1), "reviewed") + `]}`
+		trial.Web = saved.Pages{fstest.MapFS{"open-data.example/earthquake/week.json": {Data: []byte(feed)}}}
+		cases[0].Asked = asked
+		if r := trial.Run(t.Context(), cases[0]); r.Result.Award != 5000 {
+			t.Errorf("beside %s:\n%s", future, told(r))
+		}
 	}
 }
 
