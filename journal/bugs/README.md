@@ -486,6 +486,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [CI4](CI4-busy-nodes-spoke-for-a-slow-one.md): two busy nodes spoke for a slow one that had taken the question
 - [CI5](CI5-a-scenario-was-timed-on-a-full-machine.md): a scenario's limit on time was held against starved validators
 - [CI6](CI6-a-key-for-each-claim.md): a question went over its budget of allocations
+- [CI7](CI7-a-full-batch-waits-for-a-block.md): a test of distance failed by chance, and the outbox dropped claims that it could have sent
 - [CURE1](CURE1-a-remembered-correction-is-ignored.md): a remembered correction was taken for silence
 - [CURE2](CURE2-an-old-article-voids-a-new-loss.md): an article on an old incident voided every claim on a new loss
 - [CURE3](CURE3-unpaid-claims-wipe-a-correction.md): unpaid claims pushed a correction out of a policy's memory

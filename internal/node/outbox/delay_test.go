@@ -2,7 +2,9 @@ package outbox
 
 import (
 	"context"
+	"math"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -14,42 +16,72 @@ func policies(number int) record.Request {
 	return load
 }
 
-// steady carries claims at a rate for a minute, over a log whose trips take a time whatever they hold. It returns the longest wait for the window.
-func (d *rig) steady(perSecond int, trip time.Duration) (longest time.Duration) {
-	var carried []time.Time
-	left := 0
-	for began := time.Now(); time.Since(began) < time.Minute; {
-		for range perSecond * int(trip/time.Millisecond) / 1000 {
+// A pattern is the way in which claims reach the outbox: in groups, one every so often. The sender may wake while
+// a group is being carried, so early says how many of the group it then finds. The rig decides that, and not the scheduler.
+type pattern struct {
+	every time.Duration
+	early int
+}
+
+// steady carries claims at a rate for a minute, over a log whose trips take a time whatever they hold.
+// It returns the longest wait for the window. A claim that is dropped waits until the end.
+func (d *rig) steady(perSecond int, how pattern, trip time.Duration) (longest time.Duration) {
+	tick := time.Second / time.Duration(perSecond)
+	var carried int
+	waiting, due := map[int64]time.Time{}, map[time.Duration][]Arrival{}
+	for now := time.Duration(0); now < time.Minute; now += tick {
+		release := d.Hold()
+		if back := due[now]; back != nil {
+			d.block(back...)
+		}
+		for i := 0; now%how.every == 0 && i < int(how.every/tick); i++ {
+			if i == how.early {
+				release()
+				synctest.Wait()
+			}
 			call, cancel := context.WithTimeout(d.Context(), 15*time.Second)
 			d.Cleanup(cancel)
-			d.Carry(call, claim("big", len(carried)))
-			carried = append(carried, time.Now())
+			d.Carry(call, claim("big", carried))
+			waiting[int64(carried)] = time.Now()
+			carried++
+			if i >= how.early {
+				synctest.Wait()
+			}
 		}
-		away := d.taken()
-		for _, a := range away {
-			left += len(a.Batch.Requests)
+		release()
+		due[now+trip] = d.taken()
+		for _, since := range waiting {
+			longest = max(longest, time.Since(since))
 		}
-		time.Sleep(trip)
-		if left < len(carried) {
-			longest = max(longest, time.Since(carried[left]))
+		for _, a := range due[now+trip] {
+			for _, r := range a.Batch.Requests {
+				delete(waiting, r.Until)
+			}
 		}
-		d.block(away...)
+		time.Sleep(tick)
 	}
 	return longest
 }
 
 func TestDistanceIsNotTakenForCongestion(t *testing.T) {
+	const perSecond = 40
 	for _, trip := range []time.Duration{2 * time.Second, 3 * time.Second, 5 * time.Second} {
-		t.Run(trip.String(), func(t *testing.T) {
-			run(t, func(d *rig) {
-				d.block(d.sent(10*time.Millisecond, 1)...)
-				d.Carry(d.Context(), claim("small", 0))
-				d.block(d.sent(trip, 1)...)
-				if waited := d.steady(40, trip); waited > 2*trip {
-					d.Fatalf("a claim waited for %v", waited)
-				}
+		for name, how := range map[string]pattern{
+			"evenly":                     {time.Second / perSecond, 1},
+			"in groups":                  {trip, math.MaxInt},
+			"in groups, the first alone": {trip, 1},
+		} {
+			t.Run(trip.String()+" "+name, func(t *testing.T) {
+				run(t, func(d *rig) {
+					d.block(d.sent(10*time.Millisecond, 1)...)
+					d.Carry(d.Context(), claim("small", 0))
+					d.block(d.sent(trip, 1)...)
+					if waited := d.steady(perSecond, how, trip); waited > 2*trip {
+						d.Fatalf("a claim waited for %v", waited)
+					}
+				})
 			})
-		})
+		}
 	}
 }
 

@@ -61,6 +61,11 @@ func (w *window) load(tickets ...*ticket) (bytes int) {
 
 func (w *window) isLong(t *ticket) bool { return t.weight() > w.size }
 
+// isFilledBy reports whether a queue could use all the room that is left, so that its next batch gains nothing by waiting.
+func (w *window) isFilledBy(q *queue) bool {
+	return w.spacing == 0 && w.used < w.size && w.used+q.bytes >= w.size
+}
+
 // admit takes from a queue what there is room for. Of the rest, it leaves those whose receipts could still come in time.
 func (w *window) admit(q *queue, now time.Time) (leave []*ticket) {
 	mayLeave := func(t *ticket) bool { return !w.isLong(t) || now.Sub(w.lastLong) >= w.spacing }
