@@ -73,9 +73,21 @@ func (n *refused) covering(v *visit) *Refusal {
 	if n == nil || v.Until > n.Until {
 		return nil
 	}
-	r := refusal(n.Code, n.Field, "it was refused when it was first sent; sign it again, to have it heard afresh")
+	r := refusal(n.Code, n.Field, wordsNotKept)
 	r.Covers = n.Until
 	return r
+}
+
+const wordsNotKept = "it was refused when it was first sent; sign it again, to have it heard afresh"
+
+// InWordsOf returns a refusal that is known only from a note with the words of the one that was noted, if the caller has heard those.
+func (r *Refusal) InWordsOf(heard *Refusal) *Refusal {
+	if r == nil || r.Detail != wordsNotKept || r.Code != heard.Code || r.Field != heard.Field {
+		return r
+	}
+	worded := *r
+	worded.Detail = heard.Detail
+	return &worded
 }
 
 func (b *Books) refused(name string) *refused {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/turns"
 )
 
@@ -121,24 +120,6 @@ func sizeOf(q *client.Question) int {
 // costly waits for a turn to do heavy work, which must not crowd out the log.
 func (s *server) costly(ctx context.Context) (done func(), err error) {
 	return takeTurn(ctx, s.costlyTurns)
-}
-
-// scan lends the hall for a pass over all its questions or contracts. No block
-// can be applied meanwhile, so scans take turns, and rest in between: however
-// many are asked for, they get a tenth of the hall's time.
-func (s *server) scan(ctx context.Context, read func(*hall.Hall)) error {
-	done, err := takeTurn(ctx, s.scanTurn)
-	if err != nil {
-		return err
-	}
-	var took time.Duration
-	defer func() { time.AfterFunc(9*took, done) }()
-	s.backend.Read(func(h *hall.Hall) {
-		began := time.Now()
-		read(h)
-		took = time.Since(began)
-	})
-	return nil
 }
 
 // callBodyBytes is the most that a call's signature may cover of its body, or 0 if the request is no such call.

@@ -44,12 +44,14 @@ func (s *server) openAfter(ctx context.Context, l *listing, after place, n int) 
 	if err := s.scan(ctx, addInMemory); err != nil || !shelved {
 		return p.first.sorted(), nil, err
 	}
+	addShelved := s.addShelvedOnContract
 	if l.contract == "" {
-		horizon = s.addNewestShelved(p)
-	} else {
-		horizon = s.addShelvedOnContract(p)
+		addShelved = s.addNewestShelved
 	}
-	err := s.scan(ctx, addInMemory)
+	horizon, err := addShelved(ctx, p)
+	if err == nil {
+		err = s.scan(ctx, addInMemory)
+	}
 	return p.first.sorted(), horizon, err
 }
 
@@ -70,15 +72,15 @@ func (p *openPage) consider(h *hall.Hall, open *certificate.Question) {
 }
 
 // addNewestShelved reads the shelf in the list's own order. It gives up only between two heights.
-func (s *server) addNewestShelved(p *openPage) (horizon *place) {
+func (s *server) addNewestShelved(ctx context.Context, p *openPage) (horizon *place, err error) {
 	height := openRank - min(p.after.rank, openRank)
 	from, _ := record.ParseQuestionID(p.after.id) // or else the first
 	if p.after.id == horizonID && height > 0 {
 		height--
 	}
-	for scanned, more := 0, true; more; {
+	for scanned, more := 0, true; more && err == nil; {
 		more = false
-		s.backend.Read(func(h *hall.Hall) {
+		err = s.scan(ctx, func(h *hall.Hall) {
 			for q := range h.Shelved(height, from) {
 				if scanned >= maxScanned && q.Asked.Height < height {
 					horizon = &place{openRank - height, horizonID}
@@ -95,11 +97,11 @@ func (s *server) addNewestShelved(p *openPage) (horizon *place) {
 			}
 		})
 	}
-	return horizon
+	return horizon, err
 }
 
 // addShelvedOnContract picks from the contract's index, and then reads only those that it has picked.
-func (s *server) addShelvedOnContract(p *openPage) (horizon *place) {
+func (s *server) addShelvedOnContract(ctx context.Context, p *openPage) (horizon *place, err error) {
 	type pick struct {
 		rank uint64
 		id   record.QuestionID
@@ -112,9 +114,9 @@ func (s *server) addShelvedOnContract(p *openPage) (horizon *place) {
 		first++
 	}
 	var from kernel.Stub
-	for scanned, more := 0, true; more; {
+	for scanned, more := 0, true; more && err == nil; {
 		more = false
-		s.backend.Read(func(h *hall.Hall) {
+		err = s.scan(ctx, func(h *hall.Hall) {
 			var ranked certificate.Question
 			for from = range h.ShelvedOn(p.contract, from) {
 				scanned++
@@ -131,10 +133,10 @@ func (s *server) addShelvedOnContract(p *openPage) (horizon *place) {
 	}
 	picks := next.sorted()
 	for some := range slices.Chunk(picks, questionsAtOnce) {
-		if !p.first.wants(&listed{place: place{rank: some[0].rank}}) {
-			return nil
+		if err != nil || !p.first.wants(&listed{place: place{rank: some[0].rank}}) {
+			return nil, err
 		}
-		s.backend.Read(func(h *hall.Hall) {
+		err = s.scan(ctx, func(h *hall.Hall) {
 			for _, picked := range some {
 				if q := h.Record(picked.id); q != nil {
 					p.consider(h, q)
@@ -143,9 +145,9 @@ func (s *server) addShelvedOnContract(p *openPage) (horizon *place) {
 		})
 	}
 	if len(picks) == maxScanned {
-		return &place{max(picks[len(picks)-1].rank-1, first), horizonID} // The last rank may have more.
+		return &place{max(picks[len(picks)-1].rank-1, first), horizonID}, err // The last rank may have more.
 	}
-	return nil
+	return nil, err
 }
 
 // least keeps the n smallest of the values that it is offered.

@@ -53,10 +53,14 @@ func (s *server) renew(ctx context.Context, r *record.Request, first *accounts.R
 		return nil, unsure(errRepeats)
 	}
 	receipt, err := s.carryOnce(ctx, r)
-	if renewed := notedRefusal(err); renewed != nil && renewed.Covers < latest {
+	switch renewed := notedRefusal(err); {
+	case renewed == nil:
+		return receipt, err
+	case renewed.Covers < latest:
 		return nil, unsure(errHeldUp)
+	default:
+		return nil, refused(renewed.InWordsOf(first))
 	}
-	return receipt, err
 }
 
 // notedRefusal returns the cause of an error, if that is a refusal which the books have noted.
@@ -89,7 +93,7 @@ func (s *server) carryOnce(ctx context.Context, r *record.Request) (*client.Rece
 		return client.ReceiptFor(r, proof), nil
 	}
 	showsUnsealed(ctx)
-	refusal = s.foretell(r)
+	refusal = s.foretell(r).InWordsOf(refusal)
 	switch {
 	case refusal == nil:
 		return nil, unsure(errors.New("the hall refused a copy of the request, but would take one now"))

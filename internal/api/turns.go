@@ -12,6 +12,9 @@ func newTurns(n int) *turns.Queue { return turns.New(n, max(n*3/4, 1)) }
 
 // takeTurn waits for a request's turn, for at most turnLimit.
 func takeTurn(ctx context.Context, queue *turns.Queue) (done func(), err error) {
+	if err := ctx.Err(); err != nil { // or a free turn would be given to a request whose client has gone
+		return nil, unsure(err)
+	}
 	ctx, cancel := context.WithTimeout(ctx, turnLimit)
 	defer cancel()
 	done, err = queue.Await(ctx, visitOf(ctx).client())

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
-	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/order"
@@ -64,50 +63,6 @@ func (n *node) halted(ctx context.Context, reason error) error {
 	go n.serveMetrics(ctx, http.HandlerFunc(haltedMetrics)) // If it fails, the status still says why.
 	go n.serveHaltedCommands(ctx, reason)
 	return serve(ctx, h.Settings.API, api.ConnectionLimit(), api.Halted(status), h.Settings.TLSCert, h.Settings.TLSKey)
-}
-
-// trouble says why a node that has not halted is not working, and what to do.
-func (n *node) trouble() (trouble, nextStep string) {
-	still := time.Since(*n.moved.Load())
-	switch barred, foreign := n.log.Barred(), n.log.OnOtherRules(); {
-	case len(foreign) > ballot.Liars(n.replica.Epoch().Size()) && !n.caughtUp():
-		return fmt.Sprintf("validators %v run other rules than this node's, which are %s", foreign, epoch.Fingerprint()),
-			"Compare tallyhall --version with the other operators, and run the release that they do. See docs/UPGRADING.md."
-	case barred != nil && still >= longSilence:
-		return fmt.Sprintf("the log has halted, and this node may not help to restart it: %v", barred),
-			`Start every node that still has its data. If the log stays halted, run tallyhall recover: see "A third or more are lost" in docs/OPERATING.md.`
-	case n.log.Unconfirmed() && n.log.Outdated() && still >= longSilence:
-		return "the log has halted, and this node's key has run elsewhere, or its disk has gone back",
-			`Start every validator. If some stay away, run tallyhall recover: see "A third or more are lost" in docs/OPERATING.md.`
-	case n.log.Unconfirmed() && still >= longSilence:
-		return "the log has halted, and since its machine started this node cannot tell that its disk was not rolled back",
-			`Start every validator. If some stay away, this disk is not from an image or a copy, and the validator has never run elsewhere since, run tallyhall vouch: see "After an outage" in docs/OPERATING.md.`
-	case n.caughtUp():
-		return "", ""
-	case n.rebuilding.Load():
-		return "its data was damaged, and it is getting it again from its peers", "Wait, and have the disk checked."
-	case n.leastSnapshot() > 0:
-		return "it is too far behind for the log, and is fetching a snapshot", "Wait. The log says how each peer has answered."
-	case still < longSilence:
-		return "it is catching up", "Wait."
-	}
-	return fmt.Sprintf("no block has come for %s: it is cut off, or a third of the validators are down or may not vote", still.Round(time.Second)),
-		`Run tallyhall doctor, which says who can be reached. If disks were lost or restored, see "A third or more are lost" in docs/OPERATING.md.`
-}
-
-// tellTrouble keeps a node that is stuck from being silent.
-func (n *node) tellTrouble(ctx context.Context) error {
-	var told time.Time
-	var advised string
-	for sleep(ctx, longSilence); ctx.Err() == nil; sleep(ctx, longSilence) {
-		trouble, next := n.trouble()
-		if trouble != "" && (next != advised || time.Since(told) >= reminders) {
-			n.logger.Warn("not working", "reason", trouble, "next_step", next)
-			told = time.Now()
-		}
-		advised = next
-	}
-	return ctx.Err()
 }
 
 // fail does what it can about an error that ends a life of the node.

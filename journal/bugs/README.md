@@ -486,6 +486,10 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [CI4](CI4-busy-nodes-spoke-for-a-slow-one.md): two busy nodes spoke for a slow one that had taken the question
 - [CI5](CI5-a-scenario-was-timed-on-a-full-machine.md): a scenario's limit on time was held against starved validators
 - [CI6](CI6-a-key-for-each-claim.md): a question went over its budget of allocations
+- [PIN1](PIN1-a-host-changes-a-pinned-file.md): a host could change what a pinned file said
+- [SCAN1](SCAN1-abandoned-totals-take-a-node-out.md): four abandoned requests for totals took a busy validator out for minutes
+- [WORD1](WORD1-a-refused-appeal-loses-its-reason.md): a refused appeal lost its reason
+- [WORD2](WORD2-a-rejoining-node-says-halted.md): a rejoining node said that the log had halted
 - [CI7](CI7-a-full-batch-waits-for-a-block.md): a test of distance failed by chance, and the outbox dropped claims that it could have sent
 - [CURE1](CURE1-a-remembered-correction-is-ignored.md): a remembered correction was taken for silence
 - [CURE2](CURE2-an-old-article-voids-a-new-loss.md): an article on an old incident voided every claim on a new loss
