@@ -80,6 +80,8 @@ type Config struct {
 	// Gather, if set, is called before this node chooses the entries for a height,
 	// and may wait for more to be offered. It must return when ctx ends.
 	Gather func(ctx context.Context, height uint64)
+	// GatherEach is how long that may last for each member; 2 ms if it is 0. A benchmark raises it to wait as a larger network does.
+	GatherEach time.Duration
 
 	// Made, if set, hears that a round's block has been made. LastCall hears that the round's last
 	// votes have begun, and so that the next block soon will be. Gossip waits for both, and neither may call the log.

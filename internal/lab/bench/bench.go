@@ -190,6 +190,10 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	load.run(timed)
 	payers.awaitPayments(timed)
 	sleepUntil(timed, s.start.Add(s.Scenario.Duration))
+	s.saveDraft(&Part{
+		Lacks:     "its records were not checked, nor its validators compared, so the checks of order and payment see gaps",
+		Summaries: summariesOf(load.askers),
+	}, meter)
 	<-replacing
 	for _, n := range s.newcomers {
 		comparison.add(n)
@@ -207,10 +211,7 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 
 	s.tell("checking the records, and comparing the honest nodes")
 	s.settle(ctx, deadline)
-	part := &Part{
-		Shard: s.Shard, Shards: s.shards, Bare: s.Bare, Network: s.cluster.Network.String(),
-		Scenario: s.Scenario.YAML(),
-	}
+	part := s.label(new(Part))
 	part.World, part.Usage = meter.worldStats(ctx), meter.usage(ctx, load)
 	part.Footprints, part.Readings = meter.each, meter.readings
 	part.LiarActs = s.liarActs()
@@ -218,6 +219,9 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 		part.HonestBenched = []float64{*benched}
 	}
 	part.Summaries = s.examineRecords(ctx, load.askers, payers.toAudit())
+	draft := *part
+	draft.Lacks, draft.Findings = "its validators were not compared", s.checker.FindingsSoFar()
+	s.saveDraft(&draft, meter)
 	s.tell("the records are checked")
 	comparison.finish()
 	s.seeOff(ctx)
@@ -240,6 +244,24 @@ func (s *shard) play(ctx context.Context) (*Part, error) {
 	}
 	defer s.tell("checked")
 	return part, part.Save(s.Out)
+}
+
+// label says in a part which shard of which run it is from.
+func (s *shard) label(part *Part) *Part {
+	part.Shard, part.Shards, part.Bare, part.Network, part.Scenario = s.Shard, s.shards, s.Bare, s.cluster.Network.String(), s.Scenario.YAML()
+	return part
+}
+
+// saveDraft keeps what the clients have seen, before the shard waits for other machines or for its own validators.
+// Either wait can outlast the run, and a run cannot be reported without all of its questions.
+func (s *shard) saveDraft(draft *Part, m *meter) {
+	if s.Out == "" || s.bare() {
+		return
+	}
+	s.write(func(b *logbook) { draft.Notes, draft.Readings = slices.Clone(b.Notes), slices.Clone(m.readings) })
+	if err := s.label(draft).Save(s.Out); err != nil {
+		s.note("its draft was not saved: %v", err)
+	}
 }
 
 // now returns the scenario's time.

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tallyhall/tallyhall/internal/lab/ports"
+	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 )
 
@@ -58,15 +59,15 @@ func smoke(t *testing.T) Options {
 }
 
 func TestSmoke(t *testing.T) {
-	part, err := Run(t.Context(), smoke(t))
+	options := smoke(t)
+	options.Out = t.TempDir()
+	drafts := &draftReader{T: t, dir: options.Out}
+	options.Progress = drafts
+	part, err := Run(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
 	}
-	dir := t.TempDir()
-	if err := part.Save(dir); err != nil {
-		t.Fatal(err)
-	}
-	parts, err := Load(dir)
+	parts, err := Load(options.Out)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -83,6 +84,37 @@ func TestSmoke(t *testing.T) {
 			t.Errorf("the first step has %+v for %s", spread, name)
 		}
 	}
+	if len(drafts.reports) != 2 {
+		t.Fatalf("the shard left %d drafts", len(drafts.reports))
+	}
+	for _, draft := range drafts.reports {
+		if draft.Acknowledged != r.Acknowledged || *draft.WaitP50 != *r.WaitP50 || draft.Violations < r.Validators {
+			t.Errorf("a draft has %d acknowledged, a median wait of %v, and %d violations", draft.Acknowledged, *draft.WaitP50, draft.Violations)
+		}
+	}
+	if last := drafts.reports[1]; last.RecordDigest != r.RecordDigest || last.Violations != r.Validators {
+		t.Errorf("the last draft must lack only the validators' comparison: %+v", last.Verdict)
+	}
+}
+
+// A draftReader reports on what a shard has saved by each of its last stages, as if it had then hung.
+type draftReader struct {
+	*testing.T
+	dir     string
+	reports []*report.Report
+}
+
+func (d *draftReader) Write(line []byte) (int, error) {
+	if strings.Contains(string(line), "checking the records") || strings.Contains(string(line), "the records are checked") {
+		parts, err := Load(d.dir)
+		r, merging := Merge(parts, 0)
+		if err := errors.Join(err, merging); err != nil {
+			d.Error(err)
+		} else {
+			d.reports = append(d.reports, r)
+		}
+	}
+	return d.Output().Write(line)
 }
 
 // The news is corrected, and a validator is killed, while the claims are being paid.
@@ -313,6 +345,11 @@ func TestSaysWhenTheLabWasTheLimit(t *testing.T) {
 	slowLoad.Usage.LagP99, slowWorld.World.LateP99MS = time.Second, 900
 	notes := strings.Join(limits([]*Part{{}, slowLoad, slowWorld}), "\n")
 	if !strings.Contains(notes, "GENERATOR WAS A LIMIT on shard 1") || !strings.Contains(notes, "WORLD WAS A LIMIT on shard 2") {
+		t.Error(notes)
+	}
+	robbed := &Part{Shard: 3}
+	robbed.Usage.MachineBusy, robbed.Usage.MachineStolen = machineTime{User: 5, Steal: 3, Idle: 4}.sharesSince(machineTime{User: 1, Steal: 1})
+	if notes := strings.Join(limits([]*Part{{}, robbed}), "\n"); !strings.Contains(notes, "60% busy") || !strings.Contains(notes, "on shard 3: it gave 20%") {
 		t.Error(notes)
 	}
 	if notes := limits([]*Part{{}}); len(notes) != 1 {

@@ -50,10 +50,10 @@ func (s *shard) settle(ctx context.Context, deadline time.Time) {
 func (s *shard) examineRecords(ctx context.Context, askers []*asker, claims map[string]string) []report.Summary {
 	ctx, cancel := context.WithTimeout(ctx, RecoveryLimit+time.Duration(len(askers)+len(claims))*5*time.Millisecond)
 	defer cancel()
-	summaries := make([]report.Summary, len(askers))
+	summaries := summariesOf(askers)
 	ids, owners := make([]string, len(askers)), maps.Clone(claims)
 	for i, a := range askers {
-		summaries[i], ids[i], owners[a.id] = a.summary, a.id, a.Policy.Owner
+		ids[i], owners[a.id] = a.id, a.Policy.Owner
 	}
 	var writing sync.Mutex
 	fetcher, payers, first := &check.Fetcher{Lean: true}, s.payerClients(s.trusting, nil), s.nearest(ctx)
@@ -74,6 +74,15 @@ func (s *shard) examineRecords(ctx context.Context, askers []*asker, claims map[
 	})
 	if err != nil {
 		s.note("some vote records could not be read or saved: %v", err)
+	}
+	return summaries
+}
+
+// summariesOf returns what each client saw of its question.
+func summariesOf(askers []*asker) []report.Summary {
+	summaries := make([]report.Summary, len(askers))
+	for i, a := range askers {
+		summaries[i] = a.summary
 	}
 	return summaries
 }

@@ -21,6 +21,7 @@ const meterEvery = 500 * time.Millisecond
 type Usage struct {
 	ValidatorCores, WorldCores, LoadCores float64
 	MachineBusy                           float64 // the share of all its cores, whoever used them
+	MachineStolen                         float64 // the part of that share which a virtual machine's host gave to others
 	MaxRSS                                uint64  // of any validator, in bytes
 	LogBytes                              uint64  // of the whole network, as one of its nodes counted
 	LagP99                                time.Duration
@@ -79,7 +80,7 @@ func (m *meter) run(ctx context.Context, l *load, payers *receivers) {
 		m.sample(new(Usage))
 		clear(m.each)
 	}
-	busy0, all0 := machineTime()
+	atStart := readMachineTime()
 	readMachine := m.machineReader()
 	arriving := m.used.ValidatorCores == 0
 	for tick := first; sleepUntil(ctx, m.start.Add(tick)) || arriving; tick += meterEvery {
@@ -88,9 +89,7 @@ func (m *meter) run(ctx context.Context, l *load, payers *receivers) {
 			arriving = false
 			elapsed := m.now().Seconds()
 			m.used.ValidatorCores, m.used.WorldCores, m.used.LoadCores = m.seconds.ValidatorCores/elapsed, m.seconds.WorldCores/elapsed, m.seconds.LoadCores/elapsed
-			if busy, all := machineTime(); all > all0 {
-				m.used.MachineBusy = (busy - busy0) / (all - all0)
-			}
+			m.used.MachineBusy, m.used.MachineStolen = readMachineTime().sharesSince(atStart)
 			for _, f := range m.each {
 				f.Cores = f.seconds / elapsed
 			}
@@ -109,16 +108,15 @@ func (m *meter) run(ctx context.Context, l *load, payers *receivers) {
 
 // machineReader returns a function that says what the lab itself has used since it was last called.
 func (m *meter) machineReader() func() map[string]float64 {
-	before, then := m.seconds, time.Now()
-	busy0, all0 := machineTime()
+	before, then, earlier := m.seconds, time.Now(), readMachineTime()
 	return func() map[string]float64 {
-		busy, all := machineTime()
+		machine := readMachineTime()
 		elapsed := max(time.Since(then), meterEvery).Seconds()
 		figures := map[string]float64{
 			"world_cores": (m.seconds.WorldCores - before.WorldCores) / elapsed, "load_cores": (m.seconds.LoadCores - before.LoadCores) / elapsed,
-			"machine_busy": (busy - busy0) / max(all-all0, elapsed),
 		}
-		before, then, busy0, all0 = m.seconds, time.Now(), busy, all
+		figures["machine_busy"], figures["machine_stolen"] = machine.sharesSince(earlier)
+		before, then, earlier = m.seconds, time.Now(), machine
 		return figures
 	}
 }
@@ -181,20 +179,6 @@ func (m *meter) sample(seconds *Usage) {
 		read(w.cmd.Process.Pid, &seconds.WorldCores)
 	}
 	read(os.Getpid(), &seconds.LoadCores)
-}
-
-func machineTime() (busy, all float64) {
-	fs, err := procfs.NewDefaultFS()
-	if err != nil {
-		return 0, 0
-	}
-	stat, err := fs.Stat()
-	if err != nil {
-		return 0, 0
-	}
-	t := stat.CPUTotal
-	busy = t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal
-	return busy, busy + t.Idle + t.Iowait
 }
 
 // readLogBytes returns 0 if the node cannot say.

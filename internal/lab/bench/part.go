@@ -29,6 +29,7 @@ const (
 	tolerableLag      = 100 * time.Millisecond
 	tolerableLateness = 200 * time.Millisecond
 	tolerableBusy     = 0.85
+	tolerableStolen   = 0.05
 )
 
 // departures names all that differs from an operator's defaults, besides addresses and slots.
@@ -40,6 +41,8 @@ type Part struct {
 	Bare          []int
 	Network       string // differs from run to run
 	Scenario      []byte
+	// Lacks is set in a draft, and says what its shard had yet to do. A draft stands in for a part that was never finished.
+	Lacks string
 
 	Summaries []report.Summary
 	Watches   []report.Watches
@@ -71,14 +74,23 @@ func (p *Part) Save(dir string) error {
 	if err := errors.Join(gob.NewEncoder(packer).Encode(p), packer.Close()); err != nil {
 		return err
 	}
-	return replace(filepath.Join(dir, fmt.Sprintf("shard-%d.part", p.Shard)), file.Bytes())
+	name := filepath.Join(dir, fmt.Sprintf("shard-%d", p.Shard))
+	if p.Lacks != "" {
+		return replace(name+draftExt, file.Bytes())
+	}
+	if err := replace(name+partExt, file.Bytes()); err != nil {
+		return err
+	}
+	return os.RemoveAll(name + draftExt)
 }
 
-// Load reads every part that lies in or under the directories.
+const partExt, draftExt = ".part", ".draft"
+
+// Load reads every part that lies in or under the directories, and the draft of each shard that has no part.
 func Load(dirs ...string) (parts []*Part, err error) {
 	for _, dir := range dirs {
 		err := filepath.WalkDir(dir, func(name string, _ os.DirEntry, err error) error {
-			if err != nil || filepath.Ext(name) != ".part" {
+			if err != nil || filepath.Ext(name) != partExt && filepath.Ext(name) != draftExt {
 				return err
 			}
 			part, err := loadPart(name)
@@ -92,7 +104,11 @@ func Load(dirs ...string) (parts []*Part, err error) {
 			return nil, err
 		}
 	}
-	return parts, nil
+	finished := map[int]bool{}
+	for _, p := range parts {
+		finished[p.Shard] = finished[p.Shard] || p.Lacks == ""
+	}
+	return slices.DeleteFunc(parts, func(p *Part) bool { return p.Lacks != "" && finished[p.Shard] }), nil
 }
 
 func loadPart(name string) (*Part, error) {
@@ -150,14 +166,22 @@ func Merge(parts []*Part, clockAllowance time.Duration) (*report.Report, error) 
 		run.Notes = append(run.Notes, "THE LOG'S BYTES WERE NOT COUNTED, so no limit on them was checked: that takes an honest validator which is never restarted")
 	}
 	setup := check.SetupFor(s, run.Traffic)
-	unread := check.New(setup)
-	for v, role := range s.Cast() {
-		if shard := v % parts[0].Shards; role.Liar == scenario.Honest && slices.Contains(lost, shard) {
-			unread.Unread(v, fmt.Errorf("shard %d left no part", shard))
+	unread, unfinished := check.New(setup), slices.Clone(lost)
+	for _, p := range parts {
+		if p.Lacks != "" {
+			unfinished = append(unfinished, p.Shard)
+			run.Notes = append(run.Notes, fmt.Sprintf("SHARD %d LEFT ONLY A DRAFT OF ITS PART: its waits count, but %s", p.Shard, p.Lacks))
 		}
 	}
-	if len(lost) > 0 {
+	for v, role := range s.Cast() {
+		if shard := v % parts[0].Shards; role.Liar == scenario.Honest && slices.Contains(unfinished, shard) {
+			unread.Unread(v, fmt.Errorf("shard %d left no finished part", shard))
+		}
+	}
+	if len(unfinished) > 0 {
 		findings = append(findings, unread.Findings())
+	}
+	if len(lost) > 0 {
 		run.Notes = append(run.Notes, fmt.Sprintf("THE BARE SHARDS %v LEFT NO PART: their validators were not compared, and their CPU, fetches and model calls are not counted", lost))
 	}
 	if len(parts) > 1 {
@@ -219,6 +243,9 @@ func limits(parts []*Part) (notes []string) {
 	}
 	if busy.Usage.MachineBusy > tolerableBusy {
 		say("THE MACHINE WAS A LIMIT on shard %d: validators, world and load were competing for its cores", busy.Shard)
+	}
+	if p := worst(func(p *Part) float64 { return p.Usage.MachineStolen }); p.Usage.MachineStolen > tolerableStolen {
+		say("THE HOST WAS A LIMIT on shard %d: it gave %.0f%% of that machine's time to others", p.Shard, 100*p.Usage.MachineStolen)
 	}
 	return notes
 }

@@ -309,10 +309,24 @@ func (c *Checker) Unrecorded() (ids []string) {
 	return ids
 }
 
+// FindingsSoFar is [Checker.Findings] without what the nodes hold, which may still be being read. It leaves the checker as it was.
+func (c *Checker) FindingsSoFar() Findings {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	before := Verdict{maps.Clone(c.verdict.Counts), slices.Clone(c.verdict.Examples)}
+	findings := c.finish()
+	c.verdict, findings.Ledgers = before, nil
+	return findings
+}
+
 // Findings finishes the checks of single questions. Call it once, last.
 func (c *Checker) Findings() Findings {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.finish()
+}
+
+func (c *Checker) finish() Findings {
 	findings, received := Findings{Ledgers: c.ledgers}, map[string][]string{}
 	for _, id := range slices.Sorted(maps.Keys(c.traces)) {
 		t := c.traces[id]

@@ -85,6 +85,11 @@ type Report struct {
 	CPUCoresPerValidator  *float64 `json:"cpu_cores_per_validator"`
 	RSSMaxMB              *float64 `json:"rss_mb_max"`
 
+	// These are of the time in which questions arrived.
+	StepSeconds *float64 `json:"step_s"`
+	LoopGain    *float64 `json:"loop_gain"`
+	StolenShare *float64 `json:"stolen_share"`
+
 	Cores     Spread `json:"cores,omitzero"`
 	PeakRSSMB Spread `json:"peak_rss_mb,omitzero"`
 
@@ -162,6 +167,7 @@ func New(run Run) *Report {
 	r.timeWaits(rows)
 	r.countWork(rows, run)
 	r.Steps = r.steps(run.Readings)
+	r.StepSeconds, r.LoopGain, r.StolenShare = whileLoaded(r.Steps, "step_seconds"), loopGain(r.Steps), whileLoaded(r.Steps, "machine_stolen")
 	r.Missed = r.missed()
 	return r
 }

@@ -107,7 +107,7 @@ var columns = []struct {
 	{"precommit s", "block_precommit_seconds", 1, false}, {"respond s", "block_response_seconds", 1, false},
 	{"gather s", "proposal_wait_seconds", 1, false}, {"append s", "append_seconds", 1, false},
 	{"behind", "blocks_behind", 1, true}, {"drawn last", "drawn_last", 1, false}, {"cores", "cores", 1, true}, {"GB", "rss_bytes", 1e-9, true},
-	{"world", "world_cores", 1, false}, {"load", "load_cores", 1, false}, {"busy", "machine_busy", 1, true},
+	{"world", "world_cores", 1, false}, {"load", "load_cores", 1, false}, {"busy", "machine_busy", 1, true}, {"stolen", "machine_stolen", 1, true},
 }
 
 func printStretches(w io.Writer, stretches []Stretch) {

@@ -1,0 +1,37 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
+	"github.com/tallyhall/tallyhall/scenarios"
+)
+
+func TestAClosedLoopMakesBlocksGrowWithWhatTheirBytesCost(t *testing.T) {
+	run := func(changes string) (gain, step float64) {
+		s := must(parse(string(scenarios.Source("peak"))).With(scenario.Overrides{Validators: 16}))
+		s.Duration, s.Stories = 30*time.Second, nil
+		r := must(Run(t.Context(), s, Options{LogDelay: LoopDelay, VoteCost: LoopVoteCost, Crowded: true, Loop: must(ParseLoop(changes))}))
+		if r.Violations > 0 || r.Unfinished > 0 {
+			t.Fatalf("%s: %d violations, and %d unfinished", changes, r.Violations, r.Unfinished)
+		}
+		return *r.LoopGain, *r.StepSeconds
+	}
+	freeGain, freeStep := run("spread=0,apply=0,work=0")
+	realGain, realStep := run("real")
+	if freeGain > 0.3 || realGain < 0.5 || realStep < 1.5*freeStep {
+		t.Errorf("with free bytes the gain is %.2f and the step %.2f s; with real costs they are %.2f and %.2f s", freeGain, freeStep, realGain, realStep)
+	}
+}
+
+func TestALoopTakesOnlyCostsThatItKnows(t *testing.T) {
+	if l := must(ParseLoop("far=240ms,lobby=false")); l.Far != 240*time.Millisecond || l.Lobby || l.Spread != must(ParseLoop("real")).Spread {
+		t.Errorf("got %+v", l)
+	}
+	for _, bad := range []string{"fast", "far=-1s", "cap=0", "backlog=NaN", "far=soon"} {
+		if _, err := ParseLoop(bad); err == nil {
+			t.Errorf("%q was taken", bad)
+		}
+	}
+}
