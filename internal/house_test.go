@@ -61,6 +61,7 @@ var mayKnow = map[string]string{
 	"founding":       "record ballot hall seal epoch order node/home strictjson",
 	"node":           "record accounts contract ballot certificate kernel steering hall seal epoch client judge web model config durable order store api register strictjson upgrade/stream",
 	"rules/payout":   "",
+	"rules/ledger":   "",
 	"upgrade/stream": "record spending",
 	"upgrade/legacy": "record shelving upgrade/stream",
 	"upgrade":        "record accounts ballot hall seal epoch durable order store node api/webhook",
@@ -71,7 +72,7 @@ var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios", "pro
 
 // Pure packages give the same output for the same input, on every node and in
 // the simulator.
-var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/legacy", "rules/payout", "rules/ruling", "evidence", "prefetch"}
+var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/legacy", "rules/payout", "rules/ledger", "rules/ruling", "evidence", "prefetch"}
 
 func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
 	eachFile(t, func(pkg, name string, file *ast.File) {
