@@ -19,13 +19,10 @@ func (t *Template) Zoned() bool { return t.zone >= 0 && t.beginningKind() == dat
 // a page may give only their day. Under any other terms it returns that moment.
 func (t *Terms) DayOverAt(moment time.Time) time.Time {
 	readByModel := slices.ContainsFunc(t.template.sources, func(g *sourceGroup) bool { return g.mapping == nil })
-	switch {
-	case t.template.beginningKind() != timeKind || !readByModel:
+	if t.template.beginningKind() != timeKind || !readByModel {
 		return moment
-	case t.template.zone < 0:
-		return dateOf(moment.UTC().Add(furthestEast)).Add(day - furthestWest)
 	}
-	return DayStart(t.Zone(), dateOf(moment.In(t.Zone())).Add(day))
+	return dateOf(moment.UTC().Add(furthestEast)).Add(day - furthestWest)
 }
 
 // CheckZone refuses a template that dates incidents by the day, and does not say where.
@@ -69,7 +66,7 @@ func (c *Case) zone() string {
 }
 
 // DateIn makes the beginning in a model's fields a date in a [Brief]'s zone, if the model gave a moment.
-// If it gave a day for a time, that becomes the day's bounds in the zone. A midnight that may be a plain day becomes bounds that hold both meanings.
+// A day that it gave for a time is not read in that zone, since the event may have been elsewhere. A midnight that may be a plain day becomes bounds that hold both meanings.
 func (t *Template) DateIn(zone, page string, fields map[string]json.RawMessage) {
 	if t.began < 0 || fields[t.rules[t.began].field.name] == nil {
 		return
@@ -114,17 +111,10 @@ func (d *dating) bounds(f *shape, page string, raw []byte) (_ interval, isSpan b
 		}
 		return holding(date.Unix(), dateOf(given.In(d.zone)).Unix())
 	}
-	first, next := date.Add(-furthestEast), date.Add(day-furthestWest)
-	if d.zone != nil {
-		first, next = firstShowing(d.zone, date.Unix()), firstShowing(d.zone, date.Add(day).Unix())
+	if !mayBeDay || !stampsMidnight(page, date) {
+		return interval{}, false
 	}
-	switch {
-	case mayBeDay && stampsMidnight(page, date):
-		return holding(given.Unix(), first.Unix(), next.Unix()-1)
-	case d.zone != nil && isDate(bare(raw)):
-		return holding(first.Unix(), next.Unix()-1)
-	}
-	return interval{}, false
+	return holding(date.Add(-furthestEast).Unix(), date.Add(day-furthestWest).Unix()-1)
 }
 
 // stampsMidnight reports whether a page writes a date's midnight as a machine does. In prose, midnight is a stated moment.

@@ -28,17 +28,7 @@ func (c *Case) worth(a Answer) worth {
 	if c.afterAsking(began) {
 		return worth{period: int(c.current), why: BeganAfterAsked}
 	}
-	from, to := c.opening(a), began
-	if c.template.dates(a) {
-		to = c.openingAt(c.template.Span(a).Last)
-	}
-	if to.Before(from) {
-		from, to = to, from
-	}
-	if c.afterAsking(to) { // Terms that had yet to come are looked at when the claim is settled: see [Case.Throughout].
-		to = c.asked
-	}
-	periods, whole := c.cover.during(from, to, make([]int, 0, 4))
+	periods, whole := c.periodsOf(a, make([]int, 0, 4))
 	if len(periods) == 0 {
 		return worth{period: int(c.current), why: OutsideCover}
 	}
@@ -53,6 +43,23 @@ func (c *Case) worth(a Answer) worth {
 	}
 	w.continues = c.cover[w.period].endsBy(began)
 	return w
+}
+
+// periodsOf appends those under which an answer's incident may have begun, and reports whether it surely began under one.
+// An undated one never did, however long the cover has run.
+func (c *Case) periodsOf(a Answer, periods []int) (_ []int, whole bool) {
+	from, to := c.opening(a), c.asked
+	if c.template.dates(a) {
+		to = c.openingAt(c.template.Span(a).Last)
+	}
+	if to.Before(from) {
+		from, to = to, from
+	}
+	if c.afterAsking(to) { // Terms that had yet to come are looked at when the claim is settled: see [Case.Throughout].
+		to = c.asked
+	}
+	periods, whole = c.cover.during(from, to, periods)
+	return periods, whole && !c.template.Span(a).Undated()
 }
 
 func (p Period) endsBy(t time.Time) bool { return !p.Until.IsZero() && !p.Until.After(t) }
