@@ -72,7 +72,7 @@ func (c *Case) paysWith(s *scope, i int, v ref.Val) bool {
 // It gives a line only if paying changes just once, and exactly at one of them.
 func (c *Case) line(s *scope, i int) (side string, line float64) {
 	field := c.template.rules[i].field
-	stated := slices.Compact(slices.Sorted(slices.Values(c.template.award.thresholds(s, field))))
+	stated := slices.Compact(slices.Sorted(slices.Values(c.template.thresholds(s, field))))
 	if len(stated) > maxLines {
 		return "", 0
 	}
