@@ -28,7 +28,17 @@ func (c *Case) worth(a Answer) worth {
 	if c.afterAsking(began) {
 		return worth{period: int(c.current), why: BeganAfterAsked}
 	}
-	periods, whole := c.periodsOf(a, make([]int, 0, 4))
+	from, to := c.opening(a), began
+	if c.template.dates(a) {
+		to = c.openingAt(c.template.Span(a).Last)
+	}
+	if to.Before(from) {
+		from, to = to, from
+	}
+	if c.afterAsking(to) { // Terms that had yet to come are looked at when the claim is settled: see [Case.Throughout].
+		to = c.asked
+	}
+	periods, whole := c.cover.during(from, to, make([]int, 0, 4))
 	if len(periods) == 0 {
 		return worth{period: int(c.current), why: OutsideCover}
 	}
@@ -43,23 +53,6 @@ func (c *Case) worth(a Answer) worth {
 	}
 	w.continues = c.cover[w.period].endsBy(began)
 	return w
-}
-
-// periodsOf appends those under which an answer's incident may have begun, and reports whether it surely began under one.
-// An undated one never did, however long the cover has run.
-func (c *Case) periodsOf(a Answer, periods []int) (_ []int, whole bool) {
-	from, to := c.opening(a), c.asked
-	if c.template.dates(a) {
-		to = c.openingAt(c.template.Span(a).Last)
-	}
-	if to.Before(from) {
-		from, to = to, from
-	}
-	if c.afterAsking(to) { // Terms that had yet to come are looked at when the claim is settled: see [Case.Throughout].
-		to = c.asked
-	}
-	periods, whole = c.cover.during(from, to, periods)
-	return periods, whole && !c.template.Span(a).Undated()
 }
 
 func (p Period) endsBy(t time.Time) bool { return !p.Until.IsZero() && !p.Until.After(t) }
@@ -96,6 +89,8 @@ func (c *Case) worthUnder(period int, a Answer) worth {
 		w.Sums = undecided
 	} else if w.Most > 0 && c.template.topsUp() && !c.template.dates(a) {
 		w.Sums, w.why = ruling.Sums{}, Undated
+	} else if c.template.Span(a).Undated() { // It may be older than any terms, however long they have been in force.
+		w.Least = 0
 	}
 	return w
 }
