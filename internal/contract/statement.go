@@ -42,10 +42,17 @@ func (n interval) holds(other interval) bool {
 }
 
 // Amended returns a report with some of its fields replaced by those of a JSON object, or the zero value if that makes no answer.
+// A vague time that holds the report's own replaces nothing: a follow-up that names the month does not withdraw the day.
 func (t *Template) Amended(report Answer, partial []byte) Answer {
 	var fields, stated map[string]json.RawMessage
 	if json.Unmarshal(report.JSON(), &fields) != nil || json.Unmarshal(partial, &stated) != nil {
 		return Answer{}
+	}
+	for i := range t.rules {
+		given, isGiven := t.provenOf(i, stated)
+		if known, isKnown := t.provenOf(i, fields); isGiven && isKnown && given.isVague() && given.holds(known) {
+			delete(stated, t.rules[i].field.name)
+		}
 	}
 	maps.Copy(fields, stated)
 	merged, _ := json.Marshal(fields) // They were decoded from JSON.

@@ -42,7 +42,18 @@ func readingOf(says string) evidence.Reading {
 	whole := func(began, hours string) evidence.Reading {
 		return evidence.Reading{Answer: must(closures.ParseAnswer(fmt.Appendf(nil, `{"began": "%sT06:00:00Z", "hours": %q}`, began, hours))), Passage: says}
 	}
+	vague := func(first, last, stated string) evidence.Reading {
+		began := fmt.Sprintf(`"began": {"at_least": "%sT00:00:00Z", "at_most": "%sT00:00:00Z"}, `, first, last)
+		answer := must(closures.ParseAnswer(fmt.Appendf(nil, `{%s"hours": %s}`, began, hours)))
+		return evidence.Reading{Answer: answer, Partial: `{` + strings.ReplaceAll(stated, "began", began) + `"hours": ` + hours + `}`, Passage: says}
+	}
 	switch how {
+	case "undated":
+		return vague("1900-01-01", "2020-01-16", "")
+	case "week":
+		return vague("2020-01-05", "2020-01-13", "began")
+	case "next-week":
+		return vague("2020-01-12", "2020-01-20", "began")
 	case "withdrawn":
 		return evidence.Reading{Disputed: true}
 	case "half":
@@ -146,6 +157,45 @@ func TestVoices(t *testing.T) {
 	}
 }
 
+func TestVagueVoices(t *testing.T) {
+	for name, c := range map[string]struct{ pages, want, since string }{
+		"an undated report":                   {"day=13 own=undated:53", "53", "1900-01-01"},
+		"a follow-up hides no date":           {"day=13 own=53; day=14 own=undated:53", "53", "2020-01-11"},
+		"nor a week":                          {"day=13 own=week:53; day=14 own=undated:53", "53", "2020-01-05"},
+		"it may correct a figure":             {"day=13 own=53; day=14 own=undated:31", "53 or 31", "2020-01-11"},
+		"it supersedes no vague report":       {"day=13 own=undated:53; day=14 own=undated:31", "31 or 53", "1900-01-01"},
+		"nor a withdrawal":                    {"day=13 own=withdrawn; day=14 own=undated:53", "disputed", ""},
+		"it spares no reading":                {"day=13 pending; day=14 own=undated:53", "needs [0]", ""},
+		"a dated report supersedes it":        {"day=13 own=undated:31; day=14 own=53", "53", "2020-01-11"},
+		"a later incident supersedes":         {"day=13 own=3; day=20 own=next-week:53", "53", "2020-01-12"},
+		"beside the article it is no report":  {"day=13 rest=undated:53", "only_objections", ""},
+		"nor on a page that may only object":  {"own=undated:53 objects", "only_objections", ""},
+		"there it objects to a site's figure": {"day=13 own=53 rest=undated:31", "53 or 31", "2020-01-11"},
+	} {
+		v := hear(pagesOf(c.pages))
+		if got := told(v); got != c.want || c.since != "" && time.Unix(closures.Span(v.Statements[0].Answer).First, 0).UTC().Format(time.DateOnly) != c.since {
+			t.Errorf("%s: %s gives %s, of %v", name, c.pages, got, v.Statements)
+		}
+	}
+}
+
+// A site's pages may all be of one incident. Whatever a vague one among them says, it must leave the site's report as closely dated as it was, and lose no figure.
+func TestAVaguePageNeverMakesASiteSilentOrLessExact(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for range 5000 {
+		described := randomPage(random) + ";" + randomPage(random)
+		vague := "; day=16 own=" + []string{"undated", "week"}[random.IntN(2)] + ":70"
+		was, is := hear(pagesOf(described)), hear(pagesOf(described+vague))
+		if is.Fault.Cause != record.NoGap {
+			continue
+		}
+		figures := strings.Split(told(is), " or ")
+		if !slices.Contains(figures, "70") || was.Statements != nil && is.Statements[0].Answer.String() != was.Statements[0].Answer.String() {
+			t.Fatalf("%q gives %s, and with %q gives %s", described, told(was), vague, told(is))
+		}
+	}
+}
+
 func randomPage(random *rand.Rand) string {
 	pick := func(choices ...string) string { return choices[random.IntN(len(choices))] + " " }
 	return pick("", "day=13", "day=14", "day=15") + pick("", "", "changed=15") + pick("", "own=31", "own=53", "own=20+", "own=half:47", "own=withdrawn") +
@@ -156,6 +206,9 @@ func TestNoOrderOfArrivalAndNoOutageChangesAVoice(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for range 5000 {
 		described := []string{randomPage(random), randomPage(random), randomPage(random)}
+		for range random.IntN(3) {
+			described = append(described, fmt.Sprintf("day=%d own=%s:%d", 13+random.IntN(3), []string{"undated", "week"}[random.IntN(2)], 31+22*random.IntN(2)))
+		}
 		pages := pagesOf(strings.Join(described, ";"))
 		want := hear(pages)
 		slices.Reverse(pages)

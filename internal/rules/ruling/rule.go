@@ -194,9 +194,9 @@ func (h hearing) worthWaiting(r Ruling, terms Terms, payable bool) bool {
 		return true
 	}
 	if r.Low == r.High {
-		return r.Low == 0 && h.mayBeDated()
+		return r.Low == 0 && slices.ContainsFunc(degrees[:], h.awaitsDate)
 	}
-	if h.combines() || h.mayBeDated() || !h.backed {
+	if h.combines() || !h.backed || slices.ContainsFunc(degrees[:], h.mayBeDated) {
 		return true
 	}
 	hope := h.cautious(terms, asWanted)

@@ -23,6 +23,8 @@ type hearing struct {
 	policy, old, combine     string
 	quorum                   int // 2, if it is 0
 	primary, once, impatient bool
+	refuted                  bool // the old answer is
+	market                   bool // the time is one of the numbers, and no beginning
 }
 
 var voiceOf = remembered(func(word string) ruling.Voice {
@@ -35,7 +37,10 @@ var voiceOf = remembered(func(word string) ruling.Voice {
 	v := ruling.Voice{Kind: ruling.Speaks}
 	for page := range strings.SplitSeq(word, "|") {
 		x, y, t := partsOf(page)
-		s := ruling.Statement{Facts: "yes", Began: ends(t), Numbers: []ruling.Bounds{ends(x), ends(y)}}
+		s := ruling.Statement{Facts: "yes", Began: ruling.Bounds{Least: ends(t).Least * hour, Most: ends(t).Most * hour}, Numbers: []ruling.Bounds{ends(x), ends(y)}}
+		if isUndated(page) {
+			s.Began.Least = ruling.Ever
+		}
 		if x == "no" {
 			s.Facts = "no"
 		}
@@ -43,6 +48,27 @@ var voiceOf = remembered(func(word string) ruling.Voice {
 	}
 	return v
 })
+
+const hour = 3600
+
+// voice returns a word as the hearing's template has it.
+func (h hearing) voice(word string) ruling.Voice {
+	v := voiceOf(word)
+	if h.market {
+		v.Statements = slices.Clone(v.Statements)
+		for i, s := range v.Statements {
+			v.Statements[i].Began, v.Statements[i].Numbers = ruling.Anything, append(slices.Clip(s.Numbers), s.Began)
+		}
+	}
+	return v
+}
+
+func (h hearing) whenOf(s ruling.Statement) ruling.Bounds {
+	if h.market {
+		return s.Numbers[2]
+	}
+	return s.Began
+}
 
 type valuation struct {
 	policy  string
@@ -54,8 +80,8 @@ var worth = remembered(func(v valuation) ruling.Sums {
 	sums := ruling.Sums{Least: ruling.Unbounded}
 	for x := held(v.x.Least); x <= held(v.x.Most); x++ {
 		for y := held(v.y.Least); y <= held(v.y.Most); y++ {
-			for t := held(v.t.Least); t <= held(v.t.Most); t++ {
-				sum := policies[v.policy](x, y, t)
+			for t := held(v.t.Least / hour); t <= held(v.t.Most/hour); t++ {
+				sum := policyNamed(v.policy)(x, y, t)
 				sums = ruling.Sums{Least: min(sums.Least, sum), Most: max(sums.Most, sum)}
 			}
 		}
@@ -68,18 +94,22 @@ func (h hearing) terms() ruling.Terms {
 		if s.Facts == "no" {
 			return ruling.Sums{}
 		}
-		return worth(valuation{h.policy, s.Numbers[0], s.Numbers[1], s.Began})
+		return worth(valuation{h.policy, s.Numbers[0], s.Numbers[1], h.whenOf(s)})
 	}}
 }
 
 func (h hearing) form() ruling.Form {
-	f := ruling.Form{Quorum: cmp.Or(h.quorum, 2), Primary: ruling.NoPrimary, BeganWithin: 12, Numbers: []ruling.Combination{ruling.Combination(h.combine), ruling.Agreement}}
+	f := ruling.Form{Quorum: cmp.Or(h.quorum, 2), Primary: ruling.NoPrimary, BeganWithin: 12 * hour, Numbers: []ruling.Combination{ruling.Combination(h.combine), ruling.Agreement}}
 	if h.primary {
 		f.Primary = 0
 	}
+	tolerances := []float64{2, 2, 12 * hour}
+	if h.market {
+		f.Numbers, f.When = append(f.Numbers, ruling.Agreement), 3
+	}
 	f.Near = func(event, report ruling.Statement) bool {
 		for i, a := range event.Numbers {
-			if b := report.Numbers[i]; f.Numbers[i] == ruling.Agreement && max(a.Least, b.Least)-min(a.Most, b.Most) > 2 {
+			if b := report.Numbers[i]; f.Numbers[i] == ruling.Agreement && max(a.Least, b.Least)-min(a.Most, b.Most) > tolerances[i] {
 				return false
 			}
 		}
@@ -90,7 +120,7 @@ func (h hearing) form() ruling.Form {
 
 func (h hearing) vote() (vote []ruling.Voice) {
 	for _, word := range h.words {
-		vote = append(vote, voiceOf(word))
+		vote = append(vote, h.voice(word))
 	}
 	return vote
 }
@@ -98,9 +128,9 @@ func (h hearing) vote() (vote []ruling.Voice) {
 func (h hearing) rule() ruling.Ruling {
 	var stands *ruling.Ruling
 	if h.old != "" {
-		answer := voiceOf(h.old).Statements[0]
+		answer := h.voice(h.old).Statements[0]
 		sums := h.terms().Awards(answer)
-		stands = &ruling.Ruling{Low: sums.Least, High: sums.Most, Answer: answer}
+		stands = &ruling.Ruling{Low: sums.Least, High: sums.Most, Refuted: h.refuted, Answer: answer}
 	}
 	return ruling.Rule(h.vote(), h.form(), h.terms(), stands, !h.impatient)
 }

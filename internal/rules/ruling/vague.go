@@ -30,7 +30,7 @@ var degrees = [...]vagueness{IsVague, isUndated}
 
 // when returns the time at which a statement says that its event happened.
 func (f Form) when(s Statement) Bounds {
-	if f.When == 0 {
+	if f.When == 0 || s.Numbers == nil { // A vote with no event has none.
 		return s.Began
 	}
 	return s.Numbers[f.When-1]
@@ -99,16 +99,25 @@ func (h hearing) rankVague(voices []Voice, quorum int, terms Terms, unheard Sums
 	if found == nil {
 		return asSaid
 	}
-	if mayRestOnUndated := h.combines() && h.anyReports(voices, isUndated); !mayRestOnUndated {
+	if !h.combinesUndated(voices) {
 		found = append(found, asSaid) // Vague sites may prove a payment by themselves, as two do that name a month within the cover.
 	}
-	best := found[0]
-	for _, r := range found[1:] {
+	return payingMost(found[0], found[1:])
+}
+
+// payingMost returns one ruling, unless another pays more.
+func payingMost(best Ruling, others []Ruling) Ruling {
+	for _, r := range others {
 		if r.Low > best.Low {
 			best = r
 		}
 	}
 	return best
+}
+
+// combinesUndated reports whether an undated site's figure would count as that of sites which have a date.
+func (f Form) combinesUndated(voices []Voice) bool {
+	return f.combines() && f.anyReports(voices, isUndated)
 }
 
 // either returns what holds whichever of two rulings is the true one. It has the first one's answer, unless the second pays less.
@@ -121,21 +130,35 @@ func (r Ruling) either(other Ruling) Ruling {
 	return r
 }
 
-// mayBeDated reports whether the sites that are unheard could give vague ones a time which they now lack.
-func (h hearing) mayBeDated() bool {
-	return slices.ContainsFunc(degrees[:], func(isVague vagueness) bool {
-		if !h.anyReports(h.filled, isVague) {
-			return false
-		}
-		_, _, isDated := h.lenders(h.filled, h.quorum, isVague)
-		mayLend := func(v Voice) bool { return v.Kind != Unclear && !h.reports(v, isVague) }
-		return !isDated && count(h.filled, mayLend) >= h.quorum
-	})
+// mayBeDated reports whether enough sites may yet lend a time to vague ones, counting those that are unheard.
+func (h hearing) mayBeDated(isVague vagueness) bool {
+	mayLend := func(v Voice) bool { return v.Kind != Unclear && !h.reports(v, isVague) }
+	return h.anyReports(h.filled, isVague) && count(h.filled, mayLend) >= h.quorum
+}
+
+// awaitsDate reports whether they may, and so far lend none.
+func (h hearing) awaitsDate(isVague vagueness) bool {
+	if !h.mayBeDated(isVague) {
+		return false
+	}
+	_, _, isDated := h.lenders(h.filled, h.quorum, isVague)
+	return !isDated
 }
 
 // yields reports whether an undated report must leave it to a dated one to be the event, since it could join any two incidents.
 func (f Form) yields(report Statement, voices []Voice) bool {
 	return isUndated(f.when(report)) && slices.ContainsFunc(voices, func(v Voice) bool { return !f.reports(v, isUndated) && f.Backs(report, v) })
+}
+
+// datedFirst orders reports that have a date before those that have none.
+func (f Form) datedFirst(a, b Statement) int {
+	switch x, y := isUndated(f.when(a)), isUndated(f.when(b)); {
+	case x == y:
+		return 0
+	case x:
+		return 1
+	}
+	return -1
 }
 
 // vaguerThan picks out the vague times that may be an answer's own, and say less than it does.
@@ -146,32 +169,38 @@ func (f Form) vaguerThan(answer Statement) vagueness {
 	}
 }
 
-// ruleVaguer is [Rule] for an appeal in which some sites are vaguer than the answer that stands. If they mean its event, their figures
-// count, with its date. If they mean another, they are silent. So they uphold no more than silence does, and can put it in doubt but never deny it.
+// ruleVaguer is [Rule] for an appeal in which some sites are vaguer than the answer that stands.
 func ruleVaguer(vote []Voice, form Form, terms Terms, old *Ruling, patient bool) Ruling {
 	isVaguer := form.vaguerThan(old.Answer)
+	best := ruleEitherWay(vote, form, terms, old, patient, isVaguer)
+	form.lendsNoDate = true // What follows is what vague sites prove by themselves: those that name a period, and then all.
+	found := []Ruling{ruleEitherWay(vote, form, terms, old, patient, func(when Bounds) bool { return isVaguer(when) && isUndated(when) })}
+	if !form.combinesUndated(vote) {
+		found = append(found, rule(vote, form, terms, old, patient))
+	}
+	return payingMost(best, found)
+}
+
+// ruleEitherWay rules on an appeal twice. If the vague sites mean the event that stands, their figures count, with its date.
+// If they mean another, they are silent. So they uphold no more than silence does, and can put the answer in doubt but never reverse it.
+func ruleEitherWay(vote []Voice, form Form, terms Terms, old *Ruling, patient bool, isVague vagueness) Ruling {
 	silenced := slices.Clone(vote)
 	for i, v := range vote {
-		if form.reports(v, isVaguer) {
+		if form.reports(v, isVague) {
 			silenced[i] = Voice{}
 		}
 	}
 	ofAnother := rule(silenced, form, terms, old, patient)
-	ofSame := rule(form.lend(vote, isVaguer, form.when(old.Answer)), form, terms, old, patient)
-	var r Ruling
+	ofSame := rule(form.lend(vote, isVague, form.when(old.Answer)), form, terms, old, patient)
 	switch {
 	case ofAnother.Note == Waits || ofSame.Note == Waits:
 		return without(Waits)
 	case !ofAnother.Answers() || !ofSame.Answers():
-		r = without(Conflict)
-	default:
-		r = ofAnother.either(ofSame).Paying(terms.TopsUp)
-		if r.Note == Exact {
-			r.Note = ofSame.Note
-		}
+		return without(Conflict)
 	}
-	if asSaid := rule(vote, form, terms, old, patient); asSaid.Low > r.Low {
-		return asSaid // They prove a payment by themselves.
+	r := ofAnother.either(ofSame).Paying(terms.TopsUp)
+	if r.Note == Exact {
+		r.Note = ofSame.Note // Its sources are not gone.
 	}
 	return r
 }
