@@ -32,12 +32,13 @@ func TestNoChangeCutsADayThatHasBegun(t *testing.T) {
 	}
 }
 
-func TestAChangeWaitsOnlyForMidnightInItsZone(t *testing.T) {
+// A page's plain day is not read in the policy's zone, so midnight there does not end it.
+func TestAChangeWaitsUntilTheDayIsOverEverywhere(t *testing.T) {
 	r := newRemoval(t)
 	r.publish(2, "params: {", "params: {zone: zone, ", "within: 72h", "within: 72h, zone: zone")
 	r.create("strike@2", "zoned", `{"feed":"old","payout":1000,"cover":3500,"zone":"Asia/Tokyo"}`)
 	r.must("payer", record.Cancel, "zoned", "{}")
-	if end := time.UnixMilli(r.hall.Books().Contract("zoned").End()); end.Sub(founded) != 727*time.Hour {
+	if end := time.UnixMilli(r.hall.Books().Contract("zoned").End()); end.Sub(founded) != dayOver {
 		t.Errorf("it ends at %v", end.UTC())
 	}
 }
