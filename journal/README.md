@@ -156,6 +156,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [peak-at-400](peak-at-400.md) | The runs of the rewritten hall and log on 400 real validators, and what gave way in each. |
 | [an-unheard-appeal](an-unheard-appeal.md) | A sure answer outlives an appeal only if that appeal bore it out, so no outage has a corrected answer paid. |
 | [holding-for-a-link](holding-for-a-link.md) | Count an appeal without a link that is down, keep that count, and try again for three days. |
+| [vague-reports](vague-reports.md) | A report with no day proves a span that ends at its page's last change. Vague sites are weighed both as meaning the dated event and as meaning another. |
 | [a-sure-beginning](a-sure-beginning.md) | A count that pays waits until its incident's beginning is sure too. Matching by ranges would let one liar deny a claim. |
 | [a-false-quorum](a-false-quorum.md) | No check of passages stops whoever writes on two sites of three. The swarm now excuses those claims alone, and not their worlds. |
 | [benching-the-honest](benching-the-honest.md) | A dissent that a model family shares weighs a twelfth, and marks fade while a validator is away. |

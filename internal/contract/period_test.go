@@ -3,6 +3,7 @@ package contract_test
 import (
 	"encoding/json"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -109,5 +110,12 @@ func TestAnUndatedReportPaysNoCoverHoweverOld(t *testing.T) {
 	r := must(endless.Rule(must(template.ParseAnswer([]byte(`{"when":` + between("1900-01-01T00:00:00Z", "2020-03-10T03:59:59Z") + `}`)))))
 	if r.Award != 0 || r.High != 100 || r.Decides() {
 		t.Errorf("it is ruled %+v", r)
+	}
+}
+
+func TestOnlyATimeOrADateHasATense(t *testing.T) {
+	const source = "name: t\nsources: '[\"http://a.example/\", \"http://b.example/\"]'\nprompt: How long?\naward: 0\npays: once\nanswer: {hours: {type: number, tense: past}}\nequivalence: {hours: exact}"
+	if _, err := contract.Parse([]byte(source)); err == nil || !strings.Contains(err.Error(), "answer.hours.tense") {
+		t.Errorf("got %v", err)
 	}
 }
