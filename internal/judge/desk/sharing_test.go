@@ -150,8 +150,8 @@ func TestAHeldApplicationFailsNoFetchThatItShares(t *testing.T) {
 	s.expect(hearing{app: "stranger", guests: []string{"claimant"}}, paid) // Nor does it keep a claim on its own policy from being heard.
 }
 
-// Only a date's zone is in the prompt. A time's is applied to the model's reply, which is remembered.
-func TestADayIsNotTakenFromAPolicyInAnotherZone(t *testing.T) {
+// The port need not be in either policy's zone. So its day runs from the first zone's midnight to the page's publication.
+func TestADayIsNotReadInAnyPolicysZone(t *testing.T) {
 	s := newSeat(t, `
 name: zoned
 params: {zone: zone}
@@ -167,7 +167,7 @@ incident: {began: began, zone: zone, within: 72h}`)
 	for _, site := range []string{"times", "tribune", "post"} {
 		s.serve(site+"/kessa", article(monday, "The port of Kessa closed today, for 53 hours."))
 	}
-	const began = `{"began":{"at_least":%q,"at_most":%q},"hours":53}`
-	s.expect(hearing{app: "stranger", params: `{"zone": "Asia/Tokyo"}`}, fmt.Sprintf(began, "2020-01-12T15:00:00Z", "2020-01-13T14:59:59Z"))
-	s.expect(hearing{params: `{"zone": "America/New_York"}`}, fmt.Sprintf(began, "2020-01-13T05:00:00Z", "2020-01-14T04:59:59Z"))
+	const closed = `{"began":{"at_least":"2020-01-12T10:00:00Z","at_most":"2020-01-13T09:14:59Z"},"hours":53}`
+	s.expect(hearing{app: "stranger", params: `{"zone": "Asia/Tokyo"}`}, closed)
+	s.expect(hearing{params: `{"zone": "America/New_York"}`}, closed)
 }
