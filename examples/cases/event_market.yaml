@@ -10,6 +10,7 @@ params:
   pot: 900
 cases:
   - {name: it happened in time, asked: 2025-10-20, expect: 900}
-  - {name: it happened too late, asked: 2025-10-20, params: {closes: "2025-09-30"}, expect: 0}
+  - {name: it happened too late, asked: 2025-10-20, params: {closes: "2025-09-30"}, expect: denied}
+  - {name: it happened before the market opened, asked: 2025-10-20, params: {opens: "2025-10-19", zone: UTC}, expect: unresolved}
   - {name: no word yet, asked: 2025-10-20, params: {event: The Tarn tunnel opens to traffic., words: [tunnel]}, expect: too_early}
   - {name: no word by the deadline, asked: 2026-01-05, params: {event: The Tarn tunnel opens to traffic., words: [tunnel]}, expect: 0}

@@ -34,6 +34,8 @@ type Brief struct {
 	PrimaryList string   // the index by which the template names it, if it does. That may be on another site than its articles
 	Links       []string // articles that the parties have added
 
+	Period AskedPeriod // that the question is about, if any; the prompt names it
+
 	// Articles says which entries of an index, and which links, may be read. It is nil if none may.
 	Articles *Articles
 
@@ -170,6 +172,12 @@ func (c *Case) brief(b *Brief, s *scope) error {
 		return err
 	}
 	b.Prompt, b.Zone = strings.TrimSpace(prompt), c.zone()
+	if b.Period, err = t.asks.fill(s); err != nil {
+		return err
+	}
+	if b.Prompt != "" && !b.Period.IsZero() {
+		b.Prompt += b.Period.inPrompt()
+	}
 	if b.Prompt != "" && t.Zoned() {
 		b.Prompt += fmt.Sprintf("\nGive %q as the date in the time zone %s.", t.rules[t.began].field.name, b.Zone)
 	}

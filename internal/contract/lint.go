@@ -29,6 +29,9 @@ func Lint(t *Template) []Warning {
 	l.evidence()
 	l.subject()
 	l.payments()
+	l.market()
+	l.calendarFunctions()
+	l.earthquakes()
 	for _, r := range t.rules {
 		problem, fix := t.lintRule(&r)
 		if problem == "" && t.usesModel() {
@@ -120,7 +123,8 @@ func (l *linter) evidence() {
 // subject finds thresholds and payouts that validators would see.
 func (l *linter) subject() {
 	for i, f := range l.params.fields {
-		if l.subjectUses.params&l.award.uses.params&(1<<i) != 0 && f.kind != zoneKind {
+		isOfPeriod := usesOf(l.asks.programs()...).params&(1<<i) != 0 // That is meant to be asked about.
+		if l.subjectUses.params&l.award.uses.params&(1<<i) != 0 && f.kind != zoneKind && !isOfPeriod {
 			l.warn(l.award.line, "params."+f.name, "is read by the award and also by what validators are asked, so a model can lean toward it, and policies that differ in it share no hearing",
 				"ask for the fact, and compare it with params."+f.name+" in the award alone")
 		}

@@ -216,6 +216,7 @@ func (p *parser) surveySubject() {
 		seat = append(seat, g.mapping.programs()...)
 		p.fewestSources += p.fewestItems(g.addresses.tree, g.addresses.tree.Expr())
 	}
+	seat = append(seat, p.asks.programs()...) // It puts reports aside by the period.
 	for _, r := range p.rules {
 		seat = append(seat, r.predicate) // Sites' reports are weighed by it.
 	}

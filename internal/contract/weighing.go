@@ -112,6 +112,7 @@ func (w *weighing) near(event, report ruling.Statement) bool {
 		proposed, own := w.said[event.Origin].body.checked.values[i], w.said[report.Origin].body.checked.values[i]
 		switch {
 		case r.isDropped(w.said[event.Origin], w.said[report.Origin]):
+		case w.template.asks.dates(i): // Sites may tell of different occurrences, and any in the period will do.
 		case r.kind == predicateRule:
 			agree, _ = r.agrees(w.Case, proposed, own)
 		case r.ranked() && !r.combined() && i != w.template.began:

@@ -78,6 +78,8 @@ func (c *Case) worthUnder(period int, a Answer) worth {
 	switch {
 	case c.prematureUnder(period, a):
 		w.why = NotYet
+	case c.mayBeOfAnotherTime(a):
+		w.why = AcrossThreshold
 	case a.body.bounded&c.template.awardReads != 0:
 		w.Sums, w.why, w.err = c.awardsOverBounds(c.scopeOf(period, &a.body.checked))
 	default:

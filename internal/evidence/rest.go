@@ -9,9 +9,11 @@ import (
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
+const correctionWords = `correct(ion|ed)|retract|withdr[ae]w|clarif|erratum|earlier version|editor.?s.? note|` +
+	`korrektur|korrigier|berichtig|rectifi|correcci|correç|rettific|исправлен`
+
 // objection finds the words with which a report is corrected or denied. In other languages, the cues alone find such a line.
-var objection = dfa.MustCompile(`correct(ion|ed)|retract|withdr[ae]w|clarif|erratum|earlier version|editor.?s.? note|` +
-	`korrektur|korrigier|berichtig|rectifi|correcci|correç|rettific|исправлен|` +
+var objection = dfa.MustCompile(correctionWords + `|` +
 	`\b(not|never|no longer|den(y|ie[sd]|ial)|false|untrue|wrong(ly)?|incorrect(ly)?|mistake\w*|misstated|erro(r|neous\w*)|hoax|in fact|after all)\b|n['’]t\b`)
 
 // maxRest is as much as a model is given of a page's own text.

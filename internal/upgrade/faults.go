@@ -1,6 +1,10 @@
 package upgrade
 
-import "strings"
+import (
+	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/contract"
+)
 
 // A fault is one that an example or a recipe of an earlier release had. People rename
 // what they copy, so a template is known by a passage that it has, and a word of the cure that it lacks.
@@ -16,6 +20,9 @@ var faults = []fault{
 	{"interval=1h&limit=1000&", "where:", "like price_reached, it counts the hour after its end, and misses all after 1,000 hours"},
 	{"at: properties.mag", "properties.type", "like earthquake_cover, it pays for explosions, quarry blasts and deleted events"},
 	{"at: properties.mag", "ids:", "like earthquake_cover, it has no ids, by which an appeal tells a shock that was revised from its aftershocks"},
+	{"at: properties.mag", "reviewed", "like earthquake_cover, it pays on an automatic magnitude, which may be a duplicate, far out, or false"},
+	{"Has this happened, and if so when?", "period:", "like event_market, it has no period, so an event from before it opened resolves it to Yes, and a repeat after it closed turns a Yes into a No"},
+	{"won or lost this contest?", "period:", "like who_won, it has no period, so a report of a later declaration can turn a Yes into a No"},
 	{"By how many minutes was flight", "cancelled", "like flight_delay, its prompt does not ask for the delay on arrival, or rule out a cancelled flight"},
 	{"What level of wildfire evacuation", "drill", "like wildfire_order, its prompt does not rule out a drill, or count an order that has been lifted"},
 	{"and for how many hours in all?", "hours that have passed", "like port_closure, its prompt does not rule out hours that are only forecast"},
@@ -31,6 +38,9 @@ func faultOf(source []byte) string {
 		if strings.Contains(text, f.has) && !strings.Contains(text, f.lacks) {
 			return f.harm
 		}
+	}
+	if t, err := contract.Parse(source); err == nil && t.MissingPeriod() != "" {
+		return "its award goes by when something happened, and it has no period, so a report of an earlier or a later occurrence can decide it"
 	}
 	return ""
 }
