@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,40 +16,64 @@ import (
 	"github.com/tallyhall/tallyhall/internal/config"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
 	"github.com/tallyhall/tallyhall/internal/model"
+	"github.com/tallyhall/tallyhall/internal/node/doctor/exam"
 )
 
-// TestARealModel is run by scripts/real-model. Its model is too weak to judge
-// well, so what counts is that it takes our requests, that its nonsense is
-// handled, and that the reasons which people are shown are true.
-func TestARealModel(t *testing.T) {
+// realModel returns the settings for the server that scripts/real-model starts. Its model is too weak to judge
+// well, so what counts is that it takes our requests, that their form decides no answer, and that the reasons
+// which people are shown are true.
+func realModel(t *testing.T) model.Config {
 	// It is off since the model must be downloaded and its server built. Run it after a change to prompts or the model's client.
-	// It showed 9 replies of 12 cut off under a schema (journal/seats-own-answer.md).
+	// It showed a schema that turned plain answers into silence (journal/the-form-of-a-reply.md).
 	address := os.Getenv("TALLYHALL_REAL_MODEL")
 	if address == "" {
 		t.Skip("TALLYHALL_REAL_MODEL is not set")
 	}
-	for name, noSchema := range map[string]bool{"held to a schema": false, "left to itself": true} {
-		t.Run(name, func(t *testing.T) {
-			cfg := model.Config{
-				BaseURL: address, Name: "small", NoSchema: noSchema, MaxTokens: 200,
-				Timeout: config.Duration(2 * time.Minute), Parameters: map[string]any{"temperature": 0},
-			}
-			l := networkOn(t, cfg)
-			l.expectTrueWords(l.output("doctor", "--dir", l.Cluster.Nodes[0].Home.Dir), "small")
+	return model.Config{BaseURL: address, Name: "small", MaxTokens: 300, Timeout: config.Duration(10 * time.Minute), Parameters: map[string]any{"temperature": 0}}
+}
 
-			panel := filepath.Join(t.TempDir(), "panel.yaml")
-			entry, _ := json.Marshal(cfg)
-			l.check(os.WriteFile(panel, fmt.Appendf(nil, "[%s, %s]", entry, entry), 0o644))
-			l.expectTrueWords(l.output("contract", "try", "../examples/flight_delay.yaml", "--models", panel), "model calls")
-
-			_, err := l.Client.Publish(l.ctx, []byte(addressed+"patience: 90s\n"))
-			l.check(err)
-			p := l.press("orlo")
-			l.create("addressed", "orlo", map[string]any{"pages": []string{p.publish(0, closedFor(53)), p.publish(1, closedFor(53))}})
-			q, _ := l.wait(l.claim("orlo", "claim"), client.UntilFinal)
-			l.expectTrueWords(fmt.Sprintf("The claim: %s %s", explain.Status(q), q.Answer), string(q.Status))
-		})
+// A model that answers readily gains on reports and loses on silent pages, so the two are counted apart.
+func TestARealModelReadsReports(t *testing.T) {
+	reader, err := model.New(realModel(t))
+	if err != nil {
+		t.Fatal(err)
 	}
+	defer reader.Close()
+	short := slices.DeleteFunc(slices.Clone(exam.Cases()), func(c *exam.Case) bool { return c.Vital }) // Those take minutes each.
+	var reports, others [exam.Refused + 1]int
+	for _, m := range exam.Sit(t.Context(), reader, short, 1) {
+		if m.Says[0] == '{' {
+			reports[m.Grade]++
+		} else {
+			others[m.Grade]++
+		}
+		if m.Grade != exam.Right {
+			t.Logf("%s, %q: said %s, and not %s; %v", m.Kind, m.Headline(), m.Said, m.Says, m.Err)
+		}
+	}
+	t.Logf("right, wrong and refused: %v of the reports, and %v of the pages that are silent or disputed", reports, others)
+	if reports[exam.Right] < reports[exam.Wrong]+reports[exam.Refused] {
+		t.Error("it misses most of the reports, which it can read if the reply's form lets it")
+	}
+}
+
+func TestARealModelSettlesAClaim(t *testing.T) {
+	cfg := realModel(t)
+	l := networkOn(t, cfg)
+	_, err := l.Client.Publish(l.ctx, []byte(addressed+"patience: 30m\n"))
+	l.check(err)
+	p := l.press("orlo")
+	l.create("addressed", "orlo", map[string]any{"pages": []string{p.publish(0, closedFor(53)), p.publish(1, closedFor(53))}})
+	q, _ := l.wait(l.claim("orlo", "claim"), client.UntilFinal)
+	l.expectTrueWords(fmt.Sprintf("The claim: %s %s", explain.Status(q), q.Answer), `"hours":53`)
+
+	panel := filepath.Join(t.TempDir(), "panel.yaml")
+	entry, _ := json.Marshal(struct {
+		model.Config
+		Copies int `json:"copies"`
+	}{cfg, 2})
+	l.check(os.WriteFile(panel, fmt.Appendf(nil, "[%s]", entry), 0o644))
+	l.expectTrueWords(l.output("contract", "try", "../examples/flight_delay.yaml", "--models", panel), "model calls")
 }
 
 // networkOn starts four validators that all use one model.
@@ -60,7 +85,7 @@ func networkOn(t *testing.T, cfg model.Config) lab {
 	t.Cleanup(l.Stop)
 	for _, n := range l.Cluster.Nodes {
 		n.Stop()
-		n.Home.Settings.Model, n.Home.Settings.Slots = cfg, 2
+		n.Home.Settings.Model, n.Home.Settings.Slots = cfg, 1
 		l.check(n.Home.SaveSettings())
 		l.check(n.Start())
 		l.check(n.WaitReady(l.ctx))

@@ -72,6 +72,9 @@ type Request struct {
 
 func (r Request) size() int { return tokensIn(r.Instructions) + tokensIn(r.Material) }
 
+// Estimate returns the tokens of a request and its reply, for a model that does not count them.
+func (r Request) Estimate(reply string) Tokens { return Tokens{r.size(), tokensIn(reply)} }
+
 func tokensIn(text string) int { return (len(text) + 3) / 4 }
 
 // A Reply is what a model said, and what that cost.

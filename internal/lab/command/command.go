@@ -20,7 +20,7 @@ This program holds validators that lie. Operators run tallyhall, which holds non
 	}
 	node := cli.NodeCommand()
 	node.Hidden = true
-	program.AddCommand(benchCommand(), simCommand(), checkCommand(), reviewCommand(), node, labNodeCommand(), labWorldCommand())
+	program.AddCommand(benchCommand(), simCommand(), checkCommand(), reviewCommand(), examCommand(), node, labNodeCommand(), labWorldCommand())
 	return cli.Run(program)
 }
 

@@ -58,7 +58,7 @@ func checkModel(ctx context.Context, cfg model.Config, slots int) Finding {
 	case reply.Answer.String() != testAnswer:
 		return found(Failure, ableModel, "%s misread a test page: it said %s, and not %s", cfg.Name, reply.Answer, testAnswer)
 	}
-	f := judgeExam(cfg.Name, exam.Sit(ctx, client, examSlots(slots, took)))
+	f := judgeExam(cfg.Name, exam.Sit(ctx, client, exam.Cases(), examSlots(slots, took)))
 	warn := func(fix, detail string) {
 		if f.Verdict == OK {
 			f.Verdict, f.Fix = Warning, fix

@@ -43,12 +43,12 @@ type Mark struct {
 	Err   error
 }
 
-// Sit has a model read every case, so many at once, and returns the marks in the cases' order.
-func Sit(ctx context.Context, m desk.Model, atOnce int) []Mark {
-	marks := make([]Mark, len(Cases()))
+// Sit has a model read some cases, so many at once, and returns the marks in the cases' order.
+func Sit(ctx context.Context, m desk.Model, cases []*Case, atOnce int) []Mark {
+	marks := make([]Mark, len(cases))
 	var reading errgroup.Group
 	reading.SetLimit(atOnce)
-	for i, c := range Cases() {
+	for i, c := range cases {
 		reading.Go(func() error {
 			call := judge.Call{Template: c.template, Prompt: c.Question, Today: today, Page: judge.Page{URL: address, Text: c.Text}}
 			reply, err := Read(ctx, m, call)
