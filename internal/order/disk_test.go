@@ -15,6 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 var diskConfig = Config{Dir: "log", Logger: slog.New(slog.DiscardHandler), Watch: unwatched{}}
@@ -109,7 +111,10 @@ func TestPowerLossAtEachWriteKeepsWhatWasPromised(t *testing.T) {
 
 // Large blocks are kept outside Pebble's tables, and pruning must reach them there.
 func TestPruningFreesTheDisk(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testPruningFreesTheDisk)
+}
+
+func testPruningFreesTheDisk(t *testing.T) {
 	d, err := openDisk(diskConfig, vfs.NewMem())
 	if err != nil {
 		t.Fatal(err)
