@@ -34,6 +34,8 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [data-as-declared](data-as-declared.md) | A small language of selectors whose every step is checked, keys for how a file writes, and recipes held against their real feeds. |
 | [what-a-list-proves](what-a-list-proves.md) | An entry is ruled out only by a stated date, a title or a name of its own. Any other is fetched, and what is not read is a gap. |
 | [seats-own-answer](seats-own-answer.md) | A seat hears each site's latest report, reads again when they differ, and probes before it blames itself. Six pages a question buy about a second. |
+| [the-form-of-a-reply](the-form-of-a-reply.md) | The schema forces nothing, a null is never repaired, and only the page may be quoted. A real model showed that our form turned right readings into silence. |
+| [an-exam-on-real-news](an-exam-on-real-news.md) | Score outcomes on labelled real pages, with a reader that has seen only the prompts. Count reports and silent pages apart. |
 | [site-voices](site-voices.md) | Only stated times order a site's pages, every other statement counts, and the rest of a page may only object. Which lines of it are read, at 1.66 calls a page. |
 | [pages-read](pages-read.md) | Three quarters of the pages are the seats' quorums. The third site is read at once where a second is cheapest, and appeals of the same number share their readings. |
 | [grid](grid.md) | The scenarios, varied a thing or two at a time: what was fixed, and why each remaining miss is missed. |
