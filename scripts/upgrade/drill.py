@@ -87,11 +87,13 @@ def drill(net: Network, new: str) -> None:
     each(lambda v: net.stop(v, signal.SIGKILL), net.up)
     assert all(upgrade("spoiled", v).wait() == 1 for v in net.up)
     say("a token was revoked after the checkpoint, and all were killed: each upgrade is refused")
-    closes_apis = net.rules != 2  # Rules 2 seal no refusal, so their stop must hold under load.
-    if closes_apis:
+    closes_apis = net.rules in (1, 3)  # Rules 2 seal no refusal, and a closed network takes no request, so their stops must hold under load.
+    if net.rules != 2:
         threading.Thread(target=keep_revoking, args=[net, spare_keys], daemon=True).start()
     for attempt in range(STOP_TRIES if net.rules == 1 else 1):
         each(net.start_closed if closes_apis else net.start, net.up)
+        if net.can_close:
+            net.order("close", "network")
         net.await_checkpoint()
         say("the old program went on:", {key: net.status(0)[key] for key in ("height", "open", "ended")})
         each(lambda v: net.stop(v, signal.SIGTERM if attempt else signal.SIGKILL), net.up)
@@ -114,6 +116,11 @@ def drill(net: Network, new: str) -> None:
     assert [process.wait() for process in [upgrade("shared", 2), *others]] == [0] * len(net.up)
     say(f"upgraded in {time.time() - stopped:.1f} s, though one was killed; neither program started on its half")
     assert upgrade("shared", 3).wait() == 0
+    if net.can_close:  # `dev` publishes its examples as it starts, which a closed network does not take.
+        net.program = new
+        each(net.start, net.up)
+        net.order("open", "network")
+        each(net.stop, net.up)
     net.open(new)
     say(f"all are ready, {time.time() - stopped:.1f} s after the stop")
 
