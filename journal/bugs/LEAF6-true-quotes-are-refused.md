@@ -11,4 +11,4 @@ A full-width comma is no decimal mark, a dash between figures of one unit is no 
 
 **Ruled out.** Passing over a cell with nothing over or under it, or wrapping after one word: that is how a justified line lost its "not". And `53` is still no quote of `53,4`, which may be one figure. The model is asked again, and may write "…".
 
-**Left.** Those refusals are open, as [LEFT13](LEFT13-true-quotes-are-still-refused.md).
+**Left.** Those refusals were mended later, as [LEFT13](LEFT13-true-quotes-are-still-refused.md).

@@ -628,7 +628,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [LEFT10](LEFT10-an-undated-twin-outlasts-its-reviews.md): an undated twin with no review left is paid over a correction of its own pages
 - [LEFT11](LEFT11-two-lines-or-a-ligature-are-misread.md): two lines of a box read as one figure, and an outlined ligature loses a letter
 - [LEFT12](LEFT12-plain-pages-are-cut-or-unclear.md): pages that a person reads with no doubt are cut or unclear
-- [LEFT13](LEFT13-true-quotes-are-still-refused.md): true quotes of a wrapped cell, or of part of a row, are refused
+- [LEFT13](LEFT13-true-quotes-are-still-refused.md): true quotes of a wrapped cell, or of part of a row, were refused
 - [LEFT14](LEFT14-a-shared-source-refutes-a-submission.md): a source that all submissions share lets one's fall refute another
 - [LIAR1](LIAR1-one-liar-undoes-a-finding.md): one liar makes a watch forget its finding, and pay a deadline's award
 - [LIAR2](LIAR2-liars-skip-the-hold.md): liars and one slip make a payout final while its correction is down
@@ -839,7 +839,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [TWIG2](TWIG2-only-some-line-ends-are-marked.md): only some of a cell's line ends were marked
 - [TWIG3](TWIG3-one-font-size-cuts-a-figure.md): one font size on both sides cut a figure
 - [TWIG4](TWIG4-an-unused-utility-cuts-a-page.md): a utility that no element had cut the page
-- [TWIG6](TWIG6-a-quote-passes-over-a-denial.md): a quote can pass over a denial that is set out like a column
+- [TWIG6](TWIG6-a-quote-passes-over-a-denial.md): a quote could pass over a denial that is set out like a column
 - [LEAF9](LEAF9-another-subjects-older-row.md): another subject's older row voided a true claim on appeal
 - [REDO1](REDO1-an-all-clear-voids-a-closure.md): a question that read a later all-clear voided a true closure
 - [REDO6](REDO6-one-more-field-loses-a-correction.md): one more answer field let a claim be paid over a won appeal

@@ -10,8 +10,7 @@ import (
 
 var (
 	cellOfLine = regexp.MustCompile(`\S+( \S+)*`)
-	// mayWrap finds two words, and isProse three. A justified line has wide spaces too, but between all of its words.
-	mayWrap = regexp.MustCompile(`\pL\S* | \S*\pL|[\p{Han}\p{Hiragana}\p{Katakana}]{6}`)
+	// isProse finds three words. A justified line has wide spaces too, but between all of its words.
 	isProse = regexp.MustCompile(`\pL\S* .* .*\pL|[\p{Han}\p{Hiragana}\p{Katakana}]{6}`)
 	// isLoneWord finds one that is no name and ends no clause, so that it may belong to the sentence beside it.
 	isLoneWord = regexp.MustCompile(`^(\p{Ll}[\pL'’]*|\p{Lu}{2,})$`)
@@ -25,28 +24,73 @@ type cell struct {
 	isInColumn bool // it has a cell of its own over it, or it begins prose or a column of three lines. It is no lone word, and no figure over another.
 }
 
-// columnsOf returns the texts that run down a page beside others, as a PDF's prose does where it cannot be told from a table.
+// passageDownColumn is [passage] for a quote that runs down a column, and so passes over the cells beside it. The passage has "…" in their place.
 //
-// Invariant: the only words that a text passes over are those of other columns. A word that merely stands apart may be a "not".
-func columnsOf(page string) (texts []string) {
+// No layout shows whether such a cell is another column's, or is the "at no time" of this sentence.
+// So it also returns their words, which the model must be shown before its quote is taken.
+func passageDownColumn(page string, quotes []string) (found, passedOver string) {
+	for _, c := range columnsOf(page) {
+		if found = passageIn(c.text, quotes); found == "" {
+			continue
+		}
+		start := strings.Index(c.text, found) // It is not there if the quote has gaps of its own.
+		var words []string
+		for _, g := range c.gaps {
+			if start < 0 || start < g.at && g.at < start+len(found) {
+				words = append(words, g.words...)
+			}
+		}
+		return found, strings.Join(words, " | ")
+	}
+	return "", ""
+}
+
+// A column is a text that runs down a page beside others, as a PDF's prose does where it cannot be told from a table.
+type column struct {
+	text string
+	gaps []gap
+}
+
+// A gap is where a column's text passes over other cells.
+type gap struct {
+	at    int // in the text
+	words []string
+}
+
+// columnsOf returns those of a page. None passes over a word that merely stands apart, since that may well be a "not".
+func columnsOf(page string) (columns []column) {
 	if !strings.Contains(page, "  ") {
 		return nil
 	}
 	cells := cellsOf(page)
 	isTaken := make([]bool, len(cells))
 	for first := range cells {
-		var lines []string
+		var text strings.Builder
+		var gaps []gap
 		for i := first; !isTaken[i]; i = cells[i].under {
-			lines, isTaken[i] = append(lines, cells[i].words), true
-			if cells[i].under == 0 || !mayWrap.MatchString(cells[i].words) || slices.ContainsFunc(cells[i+1:cells[i].under], func(c cell) bool { return !c.isInColumn }) {
+			text.WriteString(cells[i].words + " ")
+			isTaken[i] = true
+			between := cells[i+1 : max(i+1, cells[i].under)]
+			if cells[i].under == 0 || slices.ContainsFunc(between, func(c cell) bool { return !c.isInColumn }) {
 				break
 			}
+			if len(between) > 0 {
+				gaps = append(gaps, gap{text.Len(), wordsOf(between)})
+				text.WriteString("… ")
+			}
 		}
-		if len(lines) > 1 {
-			texts = append(texts, strings.Join(lines, "\n"))
+		if gaps != nil {
+			columns = append(columns, column{text.String(), gaps})
 		}
 	}
-	return texts
+	return columns
+}
+
+func wordsOf(cells []cell) (words []string) {
+	for _, c := range cells {
+		words = append(words, c.words)
+	}
+	return words
 }
 
 // cellsOf returns a page's cells in its order, each linked to the one under it.

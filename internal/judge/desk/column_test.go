@@ -5,9 +5,25 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tallyhall/tallyhall/internal/known"
+	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/web/pdf"
 )
+
+// quoting returns what is made of a reply with a quote, and of the same reply once it has been sent back.
+func quoting(page, quote string) (first error, last judge.Reply) {
+	call, text := reading(page), fmt.Sprintf(`{"answer": %s, "quote": %q}`, fields, quote)
+	if last, first = parseReading(text, call); first != nil {
+		call.Repair = first.Error()
+		last, _ = parseReading(text, call)
+	}
+	return first, last
+}
+
+// inTheEnd returns the words that are taken for a quote which its model stands by.
+func inTheEnd(page, quote string) string {
+	_, reply := quoting(page, quote)
+	return strings.ReplaceAll(reply.Passage, " … ", " ")
+}
 
 func TestEachParagraphInAPDFsColumnsCanBeQuoted(t *testing.T) {
 	const paragraphs = 3
@@ -28,7 +44,7 @@ func TestEachParagraphInAPDFsColumnsCanBeQuoted(t *testing.T) {
 trailer <</Root 1 0 R>>
 %%%%EOF`, len(drawn), drawn), 4000)
 		for _, quote := range quotes {
-			if passage(d.Text, []string{quote}) != quote {
+			if inTheEnd(d.Text, quote) != quote {
 				t.Errorf("%q is refused on %q, %v", quote, d.Text, err)
 			}
 		}
@@ -51,7 +67,7 @@ shipping.                              shipping for 31 hours, and then for
 		"Tarn was closed to all shipping for 5":                    false,
 		"Varn was open to all shipping for 31 hours":               false,
 	} {
-		if got := passage(page, []string{quote}); isThere && got != quote || !isThere && got != "" {
+		if got := inTheEnd(page, quote); isThere && got != quote || !isThere && got != "" {
 			t.Errorf("%q: got %q", quote, got)
 		}
 	}
@@ -65,7 +81,7 @@ func TestAQuotePassesOverTheCellsOfOtherColumns(t *testing.T) {
 		head + "Tarn   The port              4\n       was closed\n       for 53\n       hours",
 		"The port was closed   Pilotage\nfor 53 hours after    Pilots were told to stay\nthe gale.             ashore.",
 	} {
-		if got := passage(page, []string{quote}); got != quote {
+		if got := inTheEnd(page, quote); got != quote {
 			t.Errorf("%q finds %q", page, got)
 		}
 	}
@@ -73,19 +89,47 @@ func TestAQuotePassesOverTheCellsOfOtherColumns(t *testing.T) {
 
 func TestAQuoteJoinsNoRowsOfFigures(t *testing.T) {
 	const page = "Item             Value\nHours closed     0\n53 mph gusts     2\nShips waiting    4"
-	if got := passage(page, []string{"Hours closed: 53"}); got != "" {
+	if got := inTheEnd(page, "Hours closed: 53"); got != "" {
 		t.Errorf("found %q", got)
 	}
 }
 
 func TestAQuotePassesOverNoDenialThatLooksLikeAColumn(t *testing.T) {
-	known.Bug(t, "TWIG6", "a false quote is found")
 	for page, quote := range map[string]string{
 		"The master said that  the old\nharbour of Tarn was   at no time\nclosed for 53 hours.": "Tarn was closed for 53 hours",
 		"Item             Value\nHours closed     None\n53 mph gusts     2":                     "Hours closed: 53",
 	} {
 		if passage(page, []string{quote}) != "" {
 			t.Errorf("a false quote is found on %q", page)
+		}
+	}
+}
+
+func TestAModelIsShownTheCellsThatItsQuotePassesOver(t *testing.T) {
+	const page = "The master said that  the old\nharbour of Tarn was   at no time\nclosed for 53 hours."
+	const quote = "Tarn was closed for 53 hours"
+	fault, reply := quoting(page, quote)
+	if fault == nil || !strings.Contains(fault.Error(), `"at no time"`) || reply.Passage != "Tarn was … closed for 53 hours" {
+		t.Errorf("the model is told %v, and if it stands by its quote the record has %q", fault, reply.Passage)
+	}
+	call := reading(page)
+	if call.Repair = "it has no JSON object"; verdictOn(call, fields, quote) != refused {
+		t.Error("the quote is taken from a model that was not shown those words")
+	}
+}
+
+func TestATrueQuoteOfACellOrOfPartOfARowIsFound(t *testing.T) {
+	for page, quote := range map[string]string{
+		"Port,Day,Hours,Ships\nTarn,2026-01-05,53,4":                                    "Tarn,2026-01-05,53",
+		"Port   State        Ships\nTarn   Closed       4\n       for 53\n       hours": "Closed for 53 hours",
+	} {
+		if inTheEnd(page, quote) != quote {
+			t.Errorf("%q is not found on %q", quote, page)
+		}
+	}
+	for _, page := range []string{"Port,Day,Hours\nTarn,2026-01-05,53,4", "Tarn, Ulm, Varn, Örm\nTarn,2026-01-05,53,4", "Port,Day,Hours,Ships\nTarn,2026-01-05,53.5,4"} {
+		if got := inTheEnd(page, "Tarn,2026-01-05,53"); got != "" {
+			t.Errorf("%q is found on %q", got, page)
 		}
 	}
 }
@@ -105,7 +149,7 @@ func TestAQuotePassesOverNoWordThatOnlyStandsApart(t *testing.T) {
 		"The master said that  THE\nharbour of Tarn was   NOT\nclosed for 53 hours.",
 		"It is said on the quay today that\nall is well.\nThe port of Tarn was       not\nclosed for 53 hours.",
 	} {
-		if got := passage(page, []string{quote}); got != "" {
+		if got := inTheEnd(page, quote); got != "" {
 			t.Errorf("%q is found on %q", got, page)
 		}
 	}

@@ -19,11 +19,6 @@ func passage(page string, quotes []string) string {
 	if found := passageIn(page, quotes); found != "" || len(quotes) == 0 {
 		return found
 	}
-	for _, column := range columnsOf(page) {
-		if found := passageIn(column, quotes); found != "" {
-			return found
-		}
-	}
 	return inAnyOrder(quotes, func(part string) string {
 		if len(part) < leastApart {
 			return ""
@@ -66,7 +61,7 @@ func passageOnWork(call *judge.Call, quotes []string, affirms bool) string {
 func passageIn(page string, quotes []string) string {
 	var whole, unticked folded
 	for _, quote := range quotes {
-		if start := strings.Index(page, quote); start >= 0 && hasWords(quote) && !splitsNumber(page, start, start+len(quote)) {
+		if start := strings.Index(page, quote); start >= 0 && hasWords(quote) && (!splitsNumber(page, start, start+len(quote)) || isCellsOfRow(page, start, start+len(quote))) {
 			return shorten(quote) // Most are exact, and folding a page takes longer than all the rest of a call.
 		}
 		if whole.page == "" {
@@ -80,6 +75,19 @@ func passageIn(page string, quotes []string) string {
 		}
 	}
 	return ""
+}
+
+// headsRows finds a line that names the columns of comma-separated values.
+var headsRows = regexp.MustCompile(`^[^\d\s,][^,]*(,[^\d\s,][^,]*)+$`)
+
+// isCellsOfRow reports whether a span is whole cells of comma-separated values. In a row with as many commas as its head, none is a decimal mark.
+func isCellsOfRow(page string, start, end int) bool {
+	from := strings.LastIndexByte(page[:start], '\n') + 1
+	row, _, _ := strings.Cut(page[from:], "\n")
+	isBetweenCommas := (start == from || page[start-1] == ',') && (end == from+len(row) || end < from+len(row) && page[end] == ',')
+	commas := strings.Count(row, ",")
+	isItsHead := func(line string) bool { return strings.Count(line, ",") == commas && headsRows.MatchString(line) }
+	return isBetweenCommas && !strings.ContainsAny(row, `";`) && slices.ContainsFunc(strings.Split(page[:from], "\n"), isItsHead)
 }
 
 const maxParts = 8
