@@ -9,19 +9,19 @@ import (
 	"github.com/tallyhall/tallyhall/internal/web/pdf"
 )
 
-// quoting returns what is made of a reply with a quote, and of the same reply once it has been sent back.
-func quoting(page, quote string) (first error, last judge.Reply) {
+// quoting returns what is made in the end of a reply that its model repeats, and why it was first sent back, if it was.
+func quoting(page, quote string) (last judge.Reply, first error) {
 	call, text := reading(page), fmt.Sprintf(`{"answer": %s, "quote": %q}`, fields, quote)
 	if last, first = parseReading(text, call); first != nil {
 		call.Repair = first.Error()
 		last, _ = parseReading(text, call)
 	}
-	return first, last
+	return last, first
 }
 
 // inTheEnd returns the words that are taken for a quote which its model stands by.
 func inTheEnd(page, quote string) string {
-	_, reply := quoting(page, quote)
+	reply, _ := quoting(page, quote)
 	return strings.ReplaceAll(reply.Passage, " … ", " ")
 }
 
@@ -108,7 +108,7 @@ func TestAQuotePassesOverNoDenialThatLooksLikeAColumn(t *testing.T) {
 func TestAModelIsShownTheCellsThatItsQuotePassesOver(t *testing.T) {
 	const page = "The master said that  the old\nharbour of Tarn was   at no time\nclosed for 53 hours."
 	const quote = "Tarn was closed for 53 hours"
-	fault, reply := quoting(page, quote)
+	reply, fault := quoting(page, quote)
 	if fault == nil || !strings.Contains(fault.Error(), `"at no time"`) || reply.Passage != "Tarn was … closed for 53 hours" {
 		t.Errorf("the model is told %v, and if it stands by its quote the record has %q", fault, reply.Passage)
 	}
