@@ -17,6 +17,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [answers-as-votes](answers-as-votes.md) | A vote is the seat's own answer, and each draw is from the seal of the block that called for it. It costs a step, and stops the attacks on valid claims. |
 | [one-ruling](one-ruling.md) | A vote is what each site said. Rank the sites by their awards, and pay the least that is owed. |
 | [outcomes](outcomes.md) | Every result is awarded, denied or unresolved. Each SDK works that out from what is sealed, so old results have one and no node can lie about it. |
+| [a-question-about-a-period](a-question-about-a-period.md) | A market is asked about its days, and a report of another occurrence is put aside by rule. An index's dates show no silence, and an earthquake is paid only once it is reviewed. |
 | [liars-under-hearings](liars-under-hearings.md) | Liars try each lie on the real count first. Each attack is measured alone, and two of them still miss a limit: a third who fall silent at once, and a third who hold up a borderline appeal. |
 | [kernel](kernel.md) | A small kernel decides, and steering only asks. It is explored exhaustively among four validators, fuzzed among more, and checked by planted faults. |
 | [one-count](one-count.md) | One pure function counts ruled votes: the first answer with a bar passes, a beginning is a span, and an appeal is a first hearing. |

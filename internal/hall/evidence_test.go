@@ -307,7 +307,7 @@ func quake(magnitude float64, at time.Time, longitude float64, status string) an
 // shaken has a 7.1 of the 5th accepted, and then appealed once its feed has other rows. The area is east of 100 degrees.
 func shaken(paid int64, then func(now time.Time) []any) func(*court) {
 	return func(c *court) {
-		c.web["a/quakes"] = source.Page{Outcome: source.Read, Values: []any{quake(7.1, january(5), 139, "automatic"), quake(4, january(1), 10, "reviewed")}}
+		c.web["a/quakes"] = source.Page{Outcome: source.Read, Values: []any{quake(7.1, january(5), 139, "reviewed"), quake(4, january(1), 10, "reviewed")}}
 		c.cover("p", exampleText("earthquake_cover"), `{"feed": "http://a.example/quakes", "west": 100, "tiers": [{"magnitude": 7, "payout": 1000}]}`)
 		id := c.accepted(c.claim(), 1000)
 		c.run(5 * time.Second)

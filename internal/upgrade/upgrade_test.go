@@ -28,7 +28,7 @@ func check(t *testing.T, errs ...error) {
 }
 
 func TestEarlierExamplesStillRunAndTheFaultyAreKnown(t *testing.T) {
-	sound := []string{"bounty", "event_market", "inspection_score", "port_reports", "who_won"}
+	sound := []string{"bounty", "inspection_score", "port_reports"}
 	files, _ := filepath.Glob("testdata/rules-*/*.yaml")
 	if len(files) != len(faults)+len(sound)+1 { // The first two earthquake_covers have the same fault.
 		t.Fatalf("there are %d examples and recipes", len(files))
@@ -57,6 +57,15 @@ func TestEarlierExamplesStillRunAndTheFaultyAreKnown(t *testing.T) {
 		if fault := faultOf([]byte(source)); fault != "" {
 			t.Errorf("a template of today is said to be faulty: %s", fault)
 		}
+	}
+}
+
+func TestAMarketOfAnyWordingThatLacksAPeriodIsNamed(t *testing.T) {
+	source, err := os.ReadFile("testdata/rules-2/event_market.yaml")
+	check(t, err)
+	reworded := strings.Replace(string(source), "Has this happened, and if so when?", "When did this occur?", 1)
+	if fault := faultOf([]byte(reworded)); !strings.HasPrefix(fault, "its award goes by when") {
+		t.Errorf("its fault is %q", fault)
 	}
 }
 

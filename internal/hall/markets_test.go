@@ -1,0 +1,81 @@
+package hall_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+func launchedOn(day int) string {
+	return fmt.Sprintf(`{"happened": true, "when": %q}`, january(day).Format(time.RFC3339))
+}
+
+// openMarket makes one on the 1st to the 10th of January, whose deadline has passed.
+func (c *court) openMarket() {
+	c.cover("p", exampleText("event_market"), `{"event": "A ship is launched at Kessa.", "words": ["Kessa"], "opens": "2027-01-01", "closes": "2027-01-10",
+		"zone": "UTC", "pot": 1000, "articles": ["/news/*"], "feeds": `+addressList("a b c", "feed")+`}`)
+}
+
+// acceptedYes has three papers report a launch on the 8th.
+func (c *court) acceptedYes() record.QuestionID {
+	c.report("a b c", "1", launchedOn(8))
+	c.openMarket()
+	return c.accepted(c.claim(), 1000)
+}
+
+func TestAMarketGoesByItsPeriod(t *testing.T) {
+	inCourt(t, map[string]func(*court){
+		"it happens again after the close": func(c *court) {
+			c.report("a b c", "1", launchedOn(8))
+			c.publish("a b c", "2", january(14), launchedOn(13))
+			c.listCorrections("a b c")
+			c.openMarket()
+			c.expectFinal(c.claim(), 1000)
+		},
+		"it happened only before the opening": func(c *court) {
+			c.report("a b c", "1", launchedOn(-20))
+			c.openMarket()
+			if q := c.expectFinal(c.claim(), 0); string(q.Outcome().Answer) != `{"happened":false}` {
+				c.t.Error(tellOf(q))
+			}
+		},
+		"the loser appeals with a later launch": func(c *court) {
+			id := c.acceptedYes()
+			links := c.publish("a b c", "2", january(14), launchedOn(13))
+			c.listCorrections("a b c")
+			c.appeal(certificate.Payer, id, links...)
+			c.expectFinal(id, 1000)
+		},
+		"and the first reports have gone by then": func(c *court) {
+			id := c.acceptedYes()
+			links := c.report("a b c", "2", launchedOn(12))
+			for _, site := range []string{"a", "b", "c"} {
+				c.post(site+"/news/1", january(12), "This story has expired.")
+			}
+			c.appeal(certificate.Payer, id, links...)
+			c.expectFinal(id, 1000)
+		},
+		"and the later ones were there from the start": func(c *court) {
+			c.publish("a b c", "1", january(9), launchedOn(8))
+			c.publish("a b c", "2", january(14), launchedOn(13))
+			c.listCorrections("a b c")
+			c.openMarket()
+			id := c.accepted(c.claim(), 1000)
+			c.publish("a b c", "1", january(9), "This story has expired.")
+			c.appeal(certificate.Payer, id)
+			c.expectFinal(id, 1000)
+		},
+		"the reports are redated in place, to after the close": func(c *court) {
+			id := c.acceptedYes()
+			c.report("a b c", "1", launchedOn(12))
+			c.appeal(certificate.Payer, id)
+			c.expectFinal(id, 0)
+			if q := c.expectFinal(c.claim(), 0); string(q.Outcome().Answer) != `{"happened":false}` {
+				c.t.Error("asked again, it is", tellOf(q))
+			}
+		},
+	})
+}
