@@ -137,6 +137,9 @@ func (c *court) think(call *judge.Call) (judge.Reply, error) {
 	if said == "" || c.isBeside != nil && c.isBeside(call.Prompt, call.Page.Text) {
 		return judge.Reply{Answer: contract.NothingReported, Disputed: strings.Contains(call.Page.Text, "We withdraw")}, nil
 	}
+	if strings.Contains(said, `"vague"`) {
+		return vagueReply(call, said), nil
+	}
 	answer, err := call.Template.ParseAnswer([]byte(said))
 	if err != nil {
 		return judge.Reply{}, judge.ErrMalformed
