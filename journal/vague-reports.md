@@ -79,7 +79,7 @@ The oracle of `internal/rules/ruling` has vague and undated words, and checks ev
 ## What it costs
 
 - Undated breaking news pays no cover until a quorum of sites give a date.
-- A loss that is known only by its month cannot be told from another in that month. The second claim is unresolved until a page gives the day.
+- A loss that is known only by its month cannot be told from another in that month. A second one there is paid only once two of the claims are surely apart.
 - Sites that publish on the day of a loss end its span at different times, so a seat reads the third site too.
 - A page that is changed and does not say so can make a late event look timely, if a quorum of sites do that.
 - A site that names a month can bear out sites that date two different losses in it. An appeal takes one of those for unclear, so it may leave such a payment unresolved.
