@@ -102,7 +102,6 @@ func testAForgedAnchorIsRefused(t *testing.T) {
 // A liar has kept the blocks that all the others have pruned, and hands a node with an empty
 // disk one of them every second and a half. The log adds several in that time.
 func TestOldBlocksByTheDropDoNotKeepANodeFromItsSnapshot(t *testing.T) {
-	t.Parallel()
 	for name, drips := range map[string]bool{"control, a silent liar": false, "a dripping liar": true} {
 		virtual.Run(t, name, func(t *testing.T) {
 			c := newCluster(t, 7).run()

@@ -55,7 +55,6 @@ func testThoseWhoAreRemovedAreToldAndNotMissed(t *testing.T) {
 }
 
 func TestAReplacedKeyIsShutOut(t *testing.T) {
-	t.Parallel()
 	for name, sameDisk := range map[string]bool{"a new machine": false, "the same disk and address": true} {
 		virtual.RunParallel(t, name, func(t *testing.T) {
 			c := newCluster(t, 4).run()

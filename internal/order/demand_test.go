@@ -260,7 +260,6 @@ func testWhatALiarHasSecondedHaltsNothing(t *testing.T) {
 
 // The liar does not vote, so every block needs each of the others.
 func TestALiarsDemandsHaltNothing(t *testing.T) {
-	t.Parallel()
 	const liar = 3
 	for name, show := range map[string]func(to int, height int64) [][]byte{
 		"one that only one node is shown": func(to int, height int64) (entries [][]byte) {

@@ -157,7 +157,6 @@ func (c *cluster) recoverBy(r Recovery, holdings []Holding, nodes ...int) {
 // Every disk goes back to a backup from before a change, and the operators accept the loss. A handover is public, so
 // anyone may have kept that of the change. A newcomer that never got a block has it, and puts it in its holding.
 func TestARecoveryThatGivesUpAChangeLetsNodesStart(t *testing.T) {
-	t.Parallel()
 	for name, shown := range map[string]bool{"control": false, "the handover is in one holding": true} {
 		virtual.RunParallel(t, name, func(t *testing.T) {
 			c := newCluster(t, 4).run()

@@ -9,7 +9,6 @@ import (
 
 // Node 0 hears of node 1 only by way of node 2, and the log needs all three.
 func TestARestartBesideABrokenLinkHaltsNothing(t *testing.T) {
-	t.Parallel()
 	for name, restart := range map[string]struct{ nodes, aged []int }{
 		"at once":           {[]int{0}, nil},
 		"after an hour":     {[]int{0}, []int{0}},

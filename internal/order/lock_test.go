@@ -121,7 +121,6 @@ func (s script) call(turns ...int64) {
 //
 // A must not vote for Y: with C and L, that decides a second block at this height.
 func TestARestartDoesNotMakeANodeWithOldDataForgetItsLock(t *testing.T) {
-	t.Parallel()
 	for name, restarts := range map[string]bool{"control, it is left running": false, "it is restarted once more": true} {
 		virtual.RunParallel(t, name, func(t *testing.T) {
 			s := newScript(t)

@@ -93,7 +93,6 @@ func testABacklogIsBoundedAndDrains(t *testing.T) {
 }
 
 func TestFaultyProposersOnlyWasteTheirTurns(t *testing.T) {
-	t.Parallel()
 	for name, choose := range map[string]func([][]byte) [][]byte{
 		"censor":    func([][]byte) [][]byte { return nil },
 		"junk":      func(e [][]byte) [][]byte { return append(e, []byte("junk"), []byte("junk")) },

@@ -125,7 +125,6 @@ func testTheDirectoryThatAValidatorLeftWaitsForEveryMember(t *testing.T) {
 // A key that goes on without one of its machines is a faulty validator: that machine cannot tell this from a restart.
 // Node 0 comes back as it was before blocks that it helped to decide. Node 2 has been off since then, and node 3 is away.
 func TestOneMachineOfFourThatLacksItsKeysVotesForksNothing(t *testing.T) {
-	t.Parallel()
 	for name, leave := range map[string]func(c *cluster) (comeBack func()){
 		"it is rolled back with its memory": func(c *cluster) func() { return c.snapshot(0) },
 		"a copy of its mark has run elsewhere": func(c *cluster) func() {
@@ -199,7 +198,6 @@ func testAfterARebootALogRestartsWithEveryMemberOrOnTheOperatorsWord(t *testing.
 
 // Nodes 0 and 1 come back on old images of their whole disks. Node 3 has been off since then, and node 2 is out of reach.
 func TestOldImagesOfWholeDisksDoNotRestartAnOldLog(t *testing.T) {
-	t.Parallel()
 	for name, rebooted := range map[string]bool{"on rebooted machines": true, "on the same machines": false} {
 		virtual.RunParallel(t, name, func(t *testing.T) {
 			c := newCluster(t, 4).run()
@@ -380,7 +378,6 @@ func testAnImageFromTheHeightOfAHaltSignsNoSlotTwice(t *testing.T) {
 // Every member answers A's roll calls, since B has yet to see L's precommit. Any prevote of A's
 // but one for X would make a polka with those of C and L, and free B from its lock too.
 func TestAnImageFromTheHeightOfAHaltKeepsItsLock(t *testing.T) {
-	t.Parallel()
 	for name, late := range map[string]bool{"B is locked when it answers": false, "B locks after its first answer": true} {
 		virtual.RunParallel(t, name, func(t *testing.T) {
 			s := newScript(t)

@@ -27,6 +27,7 @@ var networks sync.Map // of the tests that run in virtual time, by their *testin
 // Test runs a test's body in virtual time. The body may not call t.Run or t.Parallel.
 func Test(t *testing.T, body func(*testing.T)) {
 	t.Helper()
+	defer spareTheRaceDetector()()
 	defer func() { // A node that has lost its power leaves goroutines behind, as it does on the real clock.
 		if r := recover(); r != nil && !strings.Contains(fmt.Sprint(r), "main bubble goroutine has exited") {
 			panic(r)
@@ -41,13 +42,16 @@ func Test(t *testing.T, body func(*testing.T)) {
 }
 
 // Parallel is [Test], beside the package's other parallel tests.
+// Under the race detector it runs alone, since the whole process then has one thread.
 func Parallel(t *testing.T, body func(*testing.T)) {
 	t.Helper()
-	t.Parallel()
+	if !racing {
+		t.Parallel()
+	}
 	Test(t, body)
 }
 
-// Run is t.Run for a subtest in virtual time.
+// Run is t.Run for a subtest in virtual time. Its parent should not call t.Parallel: see [Parallel].
 func Run(t *testing.T, name string, body func(*testing.T)) {
 	t.Helper()
 	t.Run(name, func(t *testing.T) { Test(t, body) })

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -80,4 +82,23 @@ func TestEachTestHasItsOwnClockAndNetwork(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Under the race detector this crashes Go itself, unless the test has only one thread.
+func TestManyGoroutinesMayFireTimersAtOnce(t *testing.T) {
+	Test(t, func(t *testing.T) {
+		var fired atomic.Int32
+		var all sync.WaitGroup
+		for range 16 {
+			all.Go(func() {
+				for range 20_000 {
+					<-time.After(0)
+					fired.Add(1)
+				}
+			})
+		}
+		if all.Wait(); fired.Load() != 16*20_000 {
+			t.Errorf("%d timers fired", fired.Load())
+		}
+	})
 }
