@@ -152,6 +152,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [promises-under-faults](promises-under-faults.md) | An independent review held the promises against a record of clients while real validators failed, and checked the fault tests that changed. Four are weaker. |
 | [outside-checks](outside-checks.md) | Keep the list of promises and its outside checker in the repository. Lists each run, and the bug behind each row that broke. |
 | [quicker-checks](quicker-checks.md) | Run the checks side by side, but keep the largest sets of clusters apart. |
+| [a-steady-ci](a-steady-ci.md) | Run tests that wait in virtual time, give real processes their own cores, and take seeds from the tree. |
 | [rules-3-measured](rules-3-measured.md) | The simpler rules leave the wait as it was, for 2% more pages and 6% more CPU. Names the oracle for a new hall. |
 | [peak-at-400](peak-at-400.md) | The runs of the rewritten hall and log on 400 real validators, and what gave way in each. |
 | [an-unheard-appeal](an-unheard-appeal.md) | A sure answer outlives an appeal only if that appeal bore it out, so no outage has a corrected answer paid. |
