@@ -336,7 +336,7 @@ func TestAModelsMomentIsDatedInThePolicysZone(t *testing.T) {
 		params := `{"sites":["https://a.example","https://b.example","https://c.example"],"premises":"p","pass_mark":70,"bonus":1,"zone":"` + c.zone + `"}`
 		brief := must(must(must(template.Bind([]byte(params))).Ask([]byte(`{"inspection":"i"}`))).Brief())
 		text := "The inspection of " + c.held + " gave the mill 80 points."
-		call := &judge.Call{Template: template, Zone: brief.Zone, Page: judge.Page{URL: "https://a.example/", Text: text}}
+		call := &judge.Call{Template: template, Zone: brief.Zone, Today: time.Date(2027, 4, 1, 0, 0, 0, 0, time.UTC), Page: judge.Page{URL: "https://a.example/", Text: text}}
 		reply, err := parseReading(`{"answer":{"score":80,"held":"`+c.held+`"},"quote":"`+text+`"}`, call)
 		if reply.Answer.String() != `{"held":"`+c.want+`","score":80}` || !strings.Contains(brief.Prompt, c.zone) {
 			t.Errorf("%+v: got %s, %v, on the prompt %q", c, reply.Answer, err, brief.Prompt)
@@ -344,13 +344,17 @@ func TestAModelsMomentIsDatedInThePolicysZone(t *testing.T) {
 	}
 }
 
-func TestATimeThatAPageDoesNotShowIsItsDayInThePolicysZone(t *testing.T) {
+// The mill need not be in the policy's zone, so only an offset narrows the day.
+func TestATimeThatAPageDoesNotShowIsItsDayInEveryZone(t *testing.T) {
 	template := must(contract.Parse([]byte(strings.Replace(string(examples.Source("inspection_score")), "held: {type: date", "held: {type: time", 1))))
 	const params = `{"sites":["https://a.example","https://b.example","https://c.example"],"premises":"p","pass_mark":70,"bonus":1,"zone":"America/New_York"}`
 	brief := must(must(must(template.Bind([]byte(params))).Ask([]byte(`{"inspection":"i"}`))).Brief())
-	const text, shortDay = "On Sunday the mill got 80 points. It opens at 8.30.", `{"at_least":"2027-03-14T05:00:00Z","at_most":"2027-03-15T03:59:59Z"}`
-	for held, want := range map[string]string{"2027-03-14": shortDay, "2027-03-14T12:00:00-04:00": shortDay, "2027-03-14T08:30:00-04:00": `"2027-03-14T12:30:00Z"`} {
-		call := &judge.Call{Template: template, Zone: brief.Zone, Page: judge.Page{URL: "https://a.example/", Text: text}}
+	const text, anywhere = "On Sunday the mill got 80 points. It opens at 8.30.", `{"at_least":"2027-03-13T10:00:00Z","at_most":"2027-03-15T11:59:59Z"}`
+	for held, want := range map[string]string{
+		"2027-03-14": anywhere, "2027-03-14T12:00:00-04:00": anywhere, "2027-03-14T08:30:00-04:00": `"2027-03-14T12:30:00Z"`,
+		"2027-03-14 +09:00": `{"at_least":"2027-03-13T15:00:00Z","at_most":"2027-03-14T14:59:59Z"}`,
+	} {
+		call := &judge.Call{Template: template, Zone: brief.Zone, Today: time.Date(2027, 4, 1, 0, 0, 0, 0, time.UTC), Page: judge.Page{URL: "https://a.example/", Text: text}}
 		if reply, err := parseReading(`{"answer":{"score":80,"held":"`+held+`"},"quote":"`+text+`"}`, call); reply.Answer.String() != `{"held":`+want+`,"score":80}` {
 			t.Errorf("%s: got %s, %v", held, reply.Answer, err)
 		}

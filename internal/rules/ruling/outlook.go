@@ -46,6 +46,6 @@ func (f Form) Pinning(vote []Voice) []Statement {
 // pinned reports whether so many of some sites say just the event that they hold every rank which counts.
 func (h hearing) pinned(sites int) bool {
 	same := count(h.left, func(v Voice) bool { return len(v.Statements) == 1 && v.Statements[0].compare(h.event) == 0 })
-	othersCombine := h.combines() && sites-same >= h.quorum
-	return same >= needed(sites, h.quorum) && !othersCombine
+	othersMatter := (h.combines() || IsVague(h.when(h.event))) && sites-same >= h.quorum // They could give a figure, or a day.
+	return same >= needed(sites, h.quorum) && !othersMatter
 }
