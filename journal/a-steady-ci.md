@@ -75,7 +75,8 @@ A test in which 16 goroutines fire timers crashed 5 runs of 5.
 | The real clock under the detector | CI would depend on speed again. |
 | **One thread, while a test is in virtual time** | Chosen. That test passed 5 runs of 5, and a planted race was still found. |
 
-So under the detector these tests run one after another, and `scripts/check` shares the log's tests among five processes. Older tests that call `synctest.Test` themselves, as in `client`, can meet the same crash. We have not seen one do so.
+So under the detector these tests run one after another, and `scripts/check` shares the log's tests among five processes. One test of damage then slowed the later ones thirtyfold, since the stores that it leaves open keep retrying on that thread. It now runs after them.
+Older tests that call `synctest.Test` themselves, as in `client`, can meet the same crash. We have not seen one do so.
 
 ## The cores
 

@@ -22,6 +22,7 @@ import (
 // Whatever befalls a file, the disk gives each block as it was written or not at
 // all. It never fails in a way that its owner would take for a disk that is full.
 func TestDamageToAnyFileOfTheLogIsCalledDamage(t *testing.T) {
+	t.Parallel() // So it runs after the tests that have one thread: the damaged stores that it leaves open keep a thread busy.
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
