@@ -31,6 +31,12 @@ func (t *Template) needsMove() string {
 	return fmt.Sprintf("%sthe rules no longer take %s: %v", needsMove, t.Name, t.outdated)
 }
 
+// LacksPeriod reports whether a stored template needs a period, and has none: see [contract.Template.MissingPeriod]. It still runs.
+func LacksPeriod(source []byte) bool {
+	t, err := contract.Parse(source)
+	return err == nil && t.MissingPeriod() != ""
+}
+
 // NeedsMove says why a policy's questions get no answer, or is "".
 func (b *Books) NeedsMove(c *Contract) string { return c.needsMove(b.Template(c.Template)) }
 

@@ -3,7 +3,7 @@ package upgrade
 import (
 	"strings"
 
-	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/accounts"
 )
 
 // A fault is one that an example or a recipe of an earlier release had. People rename
@@ -39,7 +39,7 @@ func faultOf(source []byte) string {
 			return f.harm
 		}
 	}
-	if t, err := contract.Parse(source); err == nil && t.MissingPeriod() != "" {
+	if accounts.LacksPeriod(source) {
 		return "its award goes by when something happened, and it has no period, so a report of an earlier or a later occurrence can decide it"
 	}
 	return ""
