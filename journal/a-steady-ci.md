@@ -90,9 +90,10 @@ Older tests that call `synctest.Test` themselves, as in `client`, can meet the s
 
 The end-to-end tests need 16 cores to run side by side, so a machine with under 26 is not divided. Nor is one without `taskset`.
 `scripts/check-long` still follows on the whole machine, with its computing at low priority. We had no times for its steps, and a wrong division would refuse good commits.
-The fuzzer of the API was not split. It runs beside everything else from the start, and takes less time than they do by the figures in [quicker-checks](quicker-checks.md).
 
-The aim was 15 minutes. From those figures we expect about 17. The new layout has not been timed.
+The aim was 15 minutes, and we have not shown it. The new layout has not been timed. From the figures in [quicker-checks](quicker-checks.md) we expect about 17 minutes, if the fuzzer of the API ends before the rest.
+
+It may not. We left the fuzzer whole, guessing that it was the shorter, and it then took 1,323 s in a run on a very busy machine. Giving each of its phases a cluster of its own is the next thing to try.
 
 **A wrong guess** was that `nice` protects CI from other work on the machine. With Linux's autogroups, it ranks processes only within one session, and each session gets an equal share of a core. It still orders CI's own lanes.
 
@@ -101,4 +102,4 @@ The aim was 15 minutes. From those figures we expect about 17. The new layout ha
 - **Seeds.** `.ci/run` sets `TALLYHALL_SEED` to the tree's hash. Every test that draws from a new seed goes through `known.Random`. Only benchmarks use the global source. Keys and the order of maps still vary.
 - **Budgets.** Three tests of allocations became benchmarks with the same limits, which run without the race detector. On one commit the old test measured 113.8 and 61.4 allocations for a question, and the benchmark 114.0 and 61.4.
 - **Lint.** mypy had skipped the body of every function without annotations, which was about 210 of the outside checker's 290, and all of `promises/bugs`. Checking them gave 84 errors. Nearly all were missing annotations, and two checks would have crashed where they should have reported a broken promise. ShellCheck now reads every shell script.
-- **Dates.** `scripts/shift-clock` moves the date of every Go program that a command builds.
+- **Dates.** `scripts/shift-clock` moves the date of every Go program that a command builds. The trial passed 192 tests of the API in 2036, and ten end-to-end tests on later dates. The whole suite has not yet been run a year ahead.
