@@ -200,6 +200,21 @@ func TestBoxesSideBySideAreOneLineOfTheirCell(t *testing.T) {
 	holdsOrIsCut(t, `div{display:flex}`, `<table><tr><th>Port<th>Hours<tr><td>Varn<td><div><i></i><p>5<br>300</p></div></table>`, "Varn | 5 ↵ 300")
 }
 
+func TestTwoFiguresOfACellNeverReadAsOne(t *testing.T) {
+	for cell, want := range map[string]string{
+		`<div style=display:flex><div>5<br>300</div><div>ships</div></div>`:            "5 ; 300 ships",
+		`<div style=display:flex><div>5</div><div>300</div></div>`:                     "5 ; 300",
+		`<div style=display:grid><p>12</p><p>250 t</p><p>400</p></div>`:                "12 ; 250 t 400",
+		`<div style=display:flex><div><b>5</b> <b>300</b></div><div>ships</div></div>`: "5 300 ships",
+		`<div style=display:flex><div>5</div><div>2026</div></div>`:                    "5 2026",
+	} {
+		page := amidProse(`<table><tr><th>Port<th>Hours<tr><td>Varn<td>` + cell + `</table>`)
+		if !strings.Contains(page.Text, "Varn | "+want) || page.Cut {
+			t.Errorf("%s: got %q, and cut is %v", cell, page.Text, page.Cut)
+		}
+	}
+}
+
 func TestACellHasAllItsLineEndsOrNone(t *testing.T) {
 	const boxes = `<div class=v><div>70</div><div>54</div></div><div>60</div>`
 	for _, c := range []struct{ css, cell, want string }{

@@ -1,21 +1,12 @@
 package web
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/tallyhall/tallyhall/internal/known"
 )
 
-// Open bugs in which a page that a person reads with no doubt is misread or cut.
-
-func TestTwoLinesOfABoxInACellMakeNoOneFigure(t *testing.T) {
-	known.Bug(t, "LEFT11", "5 300")
-	page := amidProse(`<table><tr><th>Port<th>Hours<tr><td>Varn<td><div style=display:flex><div>5<br>300</div><div>ships</div></div></table>`)
-	if strings.Contains(page.Text, "5 300") {
-		t.Errorf("got %q", page.Text)
-	}
-}
+// Open bugs in which a page that a person reads with no doubt is cut.
 
 func TestTicksForBulletsCutNoPage(t *testing.T) {
 	known.Bug(t, "LEFT12", "cut true")

@@ -13,4 +13,4 @@ Comparing outputs showed a second fault: an outlined 1250 that was drawn in two 
 
 **What failed.** Asking that the two letters' rooms overlap by a quarter made "i j l" of "ii jj ll" in Helvetica Oblique, whose rooms are wide.
 
-**Left.** The ligature is open, as [LEFT11](LEFT11-two-lines-or-a-ligature-are-misread.md).
+**Later.** The ligature was mended as [LEFT11](LEFT11-two-lines-or-a-ligature-are-misread.md).

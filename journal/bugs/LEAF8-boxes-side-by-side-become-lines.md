@@ -10,4 +10,4 @@ A tester of the reader's fixes found it. Two flex rows of a high and a low read 
 
 **Cost.** The lines within such a box, and the rows of one grid, are parted only by spaces.
 
-**Left.** That cost is open, as [LEFT11](LEFT11-two-lines-or-a-ligature-are-misread.md).
+**Later.** That let two figures read as one, which was [LEFT11](LEFT11-two-lines-or-a-ligature-are-misread.md).

@@ -1,9 +1,12 @@
 package article
 
 import (
+	"bytes"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
@@ -72,6 +75,7 @@ type cellLines struct {
 	ends     int
 	isFilled bool // the current line takes room
 	mayEnd   bool // before the next text
+	isParted bool // by a break or an edge, which may be shown only as a space
 
 	isMarked, isUnsure bool // an end was written; one may be missing. With both, lines would be matched wrongly.
 }
@@ -86,6 +90,7 @@ func (c *cellLines) end(isBreak bool) {
 // endCellLine takes a break, or the edge of a block, within a cell.
 func (s *sifter) endCellLine(e element) {
 	lines, isBreak := &s.table().lines, e.tag == atom.Br
+	lines.isParted = true
 	switch box := s.boxBesideText(e.node); {
 	case box == nil:
 		lines.end(isBreak)
@@ -163,6 +168,11 @@ func (s *sifter) markLines(text string, in setting) {
 		}
 	}
 	if words != "" {
+		wouldJoin := t.lines.isParted && groupOfThousands.MatchString(words) && endsInFigure(s.text[s.line.from:])
+		t.lines.isParted = false
+		if wouldJoin {
+			s.write(figureMark, in)
+		}
 		t.lines.isUnsure = t.lines.isUnsure || t.lines.mayEnd
 		if t.lines.isMarked && t.lines.isUnsure {
 			s.line.in |= garbled
@@ -170,6 +180,16 @@ func (s *sifter) markLines(text string, in setting) {
 	}
 	isBlankLine := words == "" && strings.Contains(text, "\u00a0")
 	t.lines.isFilled = t.lines.isFilled || isBlankLine || strings.ContainsFunc(text, isInWord)
+}
+
+// figureMark parts two figures of one cell that a space alone would make into one, as in "5 300".
+const figureMark = "; "
+
+var groupOfThousands = regexp.MustCompile(`^\p{Nd}{3}(\P{Nd}|$)`)
+
+func endsInFigure(text []byte) bool {
+	last, _ := utf8.DecodeLastRune(bytes.TrimSpace(text))
+	return unicode.IsDigit(last)
 }
 
 // blankLabel stands for an empty box that a style may set out as a cell.

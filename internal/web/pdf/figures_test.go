@@ -287,3 +287,9 @@ func TestAColouredBulletOrABlankCellIsNoChoice(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutlinedLigatureKeepsItsLetters(t *testing.T) {
+	if got := printed(t, "ligature").Text; got != "The staff left for 53 hours\n" {
+		t.Errorf("got %q", got)
+	}
+}

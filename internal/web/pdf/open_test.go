@@ -6,14 +6,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/known"
 )
 
-// Open bugs in which a file that a person reads with no doubt is misread, cut or unclear.
-
-func TestAnOutlinedLigatureKeepsItsLetters(t *testing.T) {
-	known.Bug(t, "LEFT11", "sta f")
-	if got := printed(t, "ligature").Text; got != "The staff left for 53 hours\n" {
-		t.Errorf("got %q", got)
-	}
-}
+// Open bugs in which a file that a person reads with no doubt is cut or unclear.
 
 func TestScoresUnderNumberedHeadingsAreRead(t *testing.T) {
 	known.Bug(t, "TWIG5", "cut true")

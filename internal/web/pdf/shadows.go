@@ -15,7 +15,7 @@ func withoutShadows(letters []letter) (out []letter) {
 			continue
 		}
 		if isInWord(l) {
-			if hasDropped && last >= 0 && l.room.continues(out[last].room) { // PDFium made up a space where the pen went back.
+			if hasDropped && last >= 0 && l.followsOn(out[last]) { // PDFium made up a space where the pen went back.
 				out = out[:last+1]
 			}
 			last, hasDropped = len(out), false
@@ -25,8 +25,17 @@ func withoutShadows(letters []letter) (out []letter) {
 	return out
 }
 
+// followsOn reports whether a letter begins where another ends. The room of a ligature's letter is only as high as its ink, so baselines count too.
+func (l letter) followsOn(before letter) bool {
+	room := l.room
+	if math.Abs(l.setting.baseline-before.setting.baseline) < hair {
+		room.bottom, room.top = before.room.bottom, before.room.top
+	}
+	return room.continues(before.room)
+}
+
 // shadowsAmong takes a letter for a shadow only if all of its word is drawn twice, and some other letter just as far off.
-// The second of a narrow "ll" is as near, and a ligature's letters share one place.
+// The second of a narrow "ll" is as near.
 func shadowsAmong(letters []letter) []bool {
 	const about = 8 // letters
 	offsets, isTwice := offsetsOf(letters)
@@ -69,7 +78,8 @@ func offsetsOf(letters []letter) (offsets [][]point, isTwice []bool) {
 			first := letters[j]
 			offset := point{l.setting.along - first.setting.along, l.setting.baseline - first.setting.baseline}
 			isNext := math.Abs(offset.y) < hair && math.Abs(offset.x) > narrowest*size
-			if first.rune == l.rune && first.angle == l.angle && l.hasSizeOf(first) && !isNext &&
+			sharesLigature := math.Abs(l.room.left-first.room.left) > math.Hypot(offset.x, offset.y)+narrowest*l.setting.size // One pen's place, and two rooms.
+			if first.rune == l.rune && first.angle == l.angle && l.hasSizeOf(first) && !isNext && !sharesLigature &&
 				first.room.touches(l.room) && max(math.Abs(offset.x), math.Abs(offset.y)) <= reach {
 				offsets[i], isTwice[i], isTwice[j] = append(offsets[i], offset), true, true
 			}
