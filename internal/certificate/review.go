@@ -7,8 +7,9 @@ import "github.com/tallyhall/tallyhall/internal/record"
 const (
 	// Reviewer is the application in whose name reviews are filed. Nobody can enrol it.
 	Reviewer = "tallyhall:review"
-	// MostReviews is how many a question may have.
-	MostReviews = 2
+	// UsualReviews is how many the appeals of its twins may cause. MostReviews has one more, for a question that is
+	// about to be settled, and of which only its own pages can show whether a twin's fall concerns it.
+	UsualReviews, MostReviews = 2, 3
 )
 
 // NoReviewLeft is the reason that goes with [Refuted].

@@ -19,24 +19,6 @@ func (r *Round) Quiet(t *contract.Template) []int { return r.mostly(t, isSilent)
 // Speaking returns the sites that most of its seats heard say something.
 func (r *Round) Speaking(t *contract.Template) []int { return r.mostly(t, speaks) }
 
-// Told returns the beginning that each site gave, by most of the seats that heard it speak. That is zero for a denial or a withdrawal.
-// A seat reads only the sites that it needs, so those may be few.
-func (r *Round) Told(t *contract.Template) map[int]contract.Span {
-	if r.Carried {
-		return nil
-	}
-	all, told := voicesOf(r.Hearing, t), map[int]contract.Span{}
-	for site := range all.sites {
-		switch said, heard := all.beginnings(t, site), all.giving(site, speaks).Len(); {
-		case 2*len(said) > heard:
-			told[site] = middleOf(said)
-		case heard > 0:
-			told[site] = contract.Span{}
-		}
-	}
-	return told
-}
-
 func isDated(t *contract.Template, v contract.Voice) bool {
 	return len(v.Statements) > 0 && t.Span(v.Statements[0]) != contract.Span{}
 }
@@ -45,6 +27,26 @@ func isSilent(v contract.Voice) bool { return v.Kind == contract.Silent }
 
 // speaks includes a site that only withdraws its report.
 func speaks(v contract.Voice) bool { return v.Kind == contract.Speaks || v.Kind == contract.Unclear }
+
+// BearingOut returns the articles of the sites that said, to most of a round's seats, just what an answer does.
+func (r *Round) BearingOut(c *contract.Case, answer contract.Answer) []Article {
+	brief, _ := c.Brief() // It had a subject.
+	sites := r.mostly(c.Template(), repeating(c, answer))
+	return slices.DeleteFunc(slices.Clone(r.Articles), func(a Article) bool {
+		return !a.Spoke || !slices.Contains(sites, slices.Index(brief.Voices, brief.VoiceOf(contract.SiteOf(a.Address))))
+	})
+}
+
+// repeating returns whether a voice gives an answer's award, and nothing that differs from the answer.
+func repeating(c *contract.Case, answer contract.Answer) func(contract.Voice) bool {
+	differs := func(said contract.Answer) bool {
+		field, err := c.Differs(answer, said)
+		return field != "" || err != nil
+	}
+	return func(v contract.Voice) bool {
+		return v.Kind == contract.Speaks && !slices.ContainsFunc(v.Statements, differs)
+	}
+}
 
 // mostly returns the sites that most seats gave some kind of voice.
 func (r *Round) mostly(t *contract.Template, is func(contract.Voice) bool) (sites []int) {
@@ -92,13 +94,22 @@ func (k *Counter) DelayVoices(t *count.Tally) {
 	all := voicesOf(k.h, k.asCase.Template())
 	isMissed := func(v contract.Voice) bool { return !speaks(v) && record.Cause(v.Cause) != record.NotNeeded }
 	for site := range all.sites {
-		hearing, missing := all.giving(site, speaks), all.giving(site, isMissed)
-		if most := hearing.Larger(missing); min(hearing.Len(), missing.Len()) > 0 && !k.roster.beyondLiars(most, t.Ladders.Sure) {
-			t.Await(count.Naming, most)
-			return
+		hearing := all.giving(site, speaks)
+		sides := [][2]ballot.Set{{hearing, all.giving(site, isMissed)}}
+		if k.against != nil && k.q.Held() == nil && slices.ContainsFunc(k.votes, lacksLink) { // for [Round.BearingOut]
+			repeats := repeating(k.asCase, k.against.Answer)
+			sides = append(sides, [2]ballot.Set{all.giving(site, repeats), all.giving(site, func(v contract.Voice) bool { return speaks(v) && !repeats(v) })})
+		}
+		for _, side := range sides {
+			if most := side[0].Larger(side[1]); min(side[0].Len(), side[1].Len()) > 0 && !k.roster.beyondLiars(most, t.Ladders.Sure) {
+				t.Await(count.Naming, most)
+				return
+			}
 		}
 	}
 }
+
+func lacksLink(v ruledVote) bool { return v.lacks != contract.NoLink }
 
 // keepsVoices reports whether a count ends a try, begins a hold, or makes a sure answer of data.
 func (k *Counter) keepsVoices(t *count.Tally) bool {
@@ -108,7 +119,6 @@ func (k *Counter) keepsVoices(t *count.Tally) bool {
 	if t.State != count.Passed {
 		return false
 	}
-	lacksLink := func(v ruledVote) bool { return v.lacks != contract.NoLink }
 	return t.Sure && k.asCase.Template().ReadsData || slices.ContainsFunc(k.votes, lacksLink)
 }
 

@@ -1,6 +1,7 @@
 package certificate
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -14,6 +15,7 @@ type namer struct {
 	seat      int
 	spoke     bool
 	published int64
+	text      record.TextMark
 }
 
 // witnesses are a hearing's seats, by what they say of one article.
@@ -26,6 +28,9 @@ type witnesses struct {
 	others    ballot.Set // those that have voted, and left it out,
 	denying   ballot.Set // and those of them that no fault kept from it
 	published int64
+
+	text                     record.TextMark // see [Article.Text]
+	otherLength, otherDigest ballot.Set      // the seats to which it spoke that differ from the middle one on that
 }
 
 // faultless returns the seats whose votes lack no page that they sought, but for links on other sites than one, which may be [noSite].
@@ -63,8 +68,43 @@ func witnessesOf(h *Hearing, roster *Roster, ladders *ballot.Ladders, faultless 
 	slices.SortFunc(hearers, func(a, b namer) int { return cmp.Compare(a.published, b.published) })
 	if len(hearers) > 0 {
 		w.published = hearers[len(hearers)/2].published
+		w.compareTexts(hearers, len(h.Seats))
 	}
 	return w
+}
+
+// compareTexts finds the text that most of some seats have read. If there is one, it is the middle one in any order.
+func (w *witnesses) compareTexts(hearers []namer, seats int) {
+	slices.SortFunc(hearers, func(a, b namer) int {
+		return cmp.Or(cmp.Compare(a.text.Length, b.text.Length), bytes.Compare(a.text.Digest[:], b.text.Digest[:]))
+	})
+	w.text = hearers[len(hearers)/2].text
+	if hearers[0].text == hearers[len(hearers)-1].text {
+		return
+	}
+	texts := map[int]record.TextMark{}
+	for _, n := range hearers {
+		texts[n.seat] = n.text
+	}
+	w.otherDigest = ballot.SetOf(seats, func(seat int) bool { return w.hearing.Has(seat) && texts[seat] != w.text })
+	w.otherLength = ballot.SetOf(seats, func(seat int) bool {
+		return w.hearing.Has(seat) && (texts[seat].IsShorterThan(w.text) || w.text.IsShorterThan(texts[seat]))
+	})
+	if 2*w.otherDigest.Len() >= len(hearers) {
+		w.text = record.TextMark{Length: w.text.Length}
+	}
+}
+
+// doubtOn returns the larger side, if some seats differ from the rest of those who name it, and either side could be liars.
+func (w *witnesses) doubtOn(differing ballot.Set) ballot.Set {
+	if differing.Len() == 0 || w.beyondLiars(differing) {
+		return nil
+	}
+	rest := ballot.SetOf(w.roster.Size(), func(seat int) bool { return w.naming.Has(seat) && !differing.Has(seat) })
+	if w.beyondLiars(rest) {
+		return nil
+	}
+	return rest.Larger(differing)
 }
 
 func (w *witnesses) beyondLiars(seats ballot.Set) bool {
@@ -77,7 +117,7 @@ func (w *witnesses) article(address string) Article {
 	a := Article{Address: address, Relied: w.beyondLiars(w.naming)}
 	isDenied := w.denying.Len() > w.hearing.Len()
 	if a.Relied && !isDenied && (2*w.hearing.Len() > w.naming.Len() || w.beyondLiars(w.hearing)) {
-		a.Spoke, a.Published = true, w.published
+		a.Spoke, a.Published, a.Text = true, w.published, w.text
 	}
 	return a
 }

@@ -2,8 +2,6 @@ package contract
 
 import (
 	"bytes"
-	"cmp"
-	"crypto/sha256"
 	"reflect"
 	"slices"
 )
@@ -27,43 +25,6 @@ func (c *Case) HearsAsOwn(other *Case, sites []int) bool {
 		}
 	}
 	return strangers < own.Quorum && 2*strangers < len(sites) && !differs(own.Primary)
-}
-
-// A Manner stands for how an edition has an article read, whatever a question's args. Other sites, terms or awards do not change that.
-type Manner struct {
-	_           struct{} `cbor:",toarray"`
-	Wording     [8]byte  // of the prompt
-	Reading     [8]byte  // all else that decides what a model finds there
-	From, Until [8]byte  // and the dates that a question seeks
-}
-
-// Manner returns that of the question whose brief this is.
-func (c *Case) Manner(b *Brief, address string) Manner {
-	t, request := c.template, b.ArticleRequest(address)
-	var told []string
-	for _, part := range t.prompt {
-		told = append(told, part.text)
-	}
-	dates := cmp.Or(t.articles, new(articleRules))
-	return Manner{
-		Wording: c.markOf(told, t.prompt.holes()...), From: c.markOf(nil, dates.from), Until: c.markOf(nil, dates.until),
-		Reading: c.markOf([]string{string(t.answerSchema), b.Zone, request.Encoding, request.Own, request.Ignore}),
-	}
-}
-
-// markOf stands for some texts, and for all that some expressions can give. No move changes an arg without consent.
-func (c *Case) markOf(texts []string, programs ...*program) [8]byte {
-	t, used := c.template, usesOf(programs...)
-	for _, p := range programs {
-		texts = append(texts, cmp.Or(p, new(program)).source)
-	}
-	for i, param := range t.params.fields {
-		if used.params&(1<<i) != 0 {
-			texts = append(texts, param.name)
-		}
-	}
-	digest := sha256.Sum256(c.scope().terms.params.appendSome(appendTexts(nil, texts), used.params))
-	return [8]byte(digest[:])
 }
 
 // AwardArgs spells out those of its args that the award reads. Where they differ, two awards show nothing of which answer is worth more.

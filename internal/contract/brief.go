@@ -29,7 +29,6 @@ type Brief struct {
 	Voices      []string // the sites that a vote has a voice for: those, in order, and then any that only articles are on
 	Quorum      int      // how many sites must report an answer
 	Authority   bool     // the one site decides alone
-	UntilToday  bool     // its articles' dates run until whatever day it is asked on
 	Primary     string   // a site whose report is the answer, so that the quorum counts only if it is silent; or ""
 	PrimaryList string   // the index by which the template names it, if it does. That may be on another site than its articles
 	Links       []string // articles that the parties have added
@@ -116,19 +115,7 @@ func (c *Case) Brief() (b Brief, _ error) {
 	if err := c.brief(&b, c.scope()); err != nil {
 		return Brief{}, err
 	}
-	b.UntilToday = c.runsUntilToday(b.Articles)
 	return b, nil
-}
-
-// runsUntilToday reports whether its articles' dates end on the day of asking, and would end otherwise a day later.
-func (c *Case) runsUntilToday(a *Articles) bool {
-	if a == nil || a.Until.IsZero() || !a.Until.Add(-time.Second).Truncate(day).Equal(c.asked.Truncate(day)) {
-		return false
-	}
-	rules := c.template.articles
-	later := Case{template: c.template, cover: c.cover, current: c.current, args: c.args, asked: c.asked.Add(day)}
-	until, err := rules.untilIn(later.scope())
-	return err != nil || !until.Equal(a.Until)
 }
 
 func (c *Case) day() string { return c.asked.Format(time.DateOnly) }

@@ -1,6 +1,7 @@
 package hall_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -33,6 +34,8 @@ type court struct {
 	lag       map[int]time.Duration // that each validator's model takes
 	modelFail func(judge.Page) error
 	isBeside  func(prompt, page string) bool // whether the model finds a page to be on something else
+	corrects  string                         // if set, the model finds that a page with this text contradicts any report
+	misreads  func(*judge.Call) string       // what it takes a page to say, in place of the page's text
 	under     []delivery
 	requests  int
 }
@@ -131,9 +134,12 @@ func (c *court) think(call *judge.Call) (judge.Reply, error) {
 		return judge.Reply{}, c.modelFail(call.Page)
 	}
 	if !call.Reads() {
-		return judge.Reply{Yes: true}, nil
+		return judge.Reply{Yes: c.corrects == "" || !strings.Contains(call.Judgment.Proposed, c.corrects)}, nil
 	}
 	said := regexp.MustCompile(`\{.*\}`).FindString(call.Page.Text)
+	if c.misreads != nil {
+		said = cmp.Or(c.misreads(call), said)
+	}
 	if said == "" || c.isBeside != nil && c.isBeside(call.Prompt, call.Page.Text) {
 		return judge.Reply{Answer: contract.NothingReported, Disputed: strings.Contains(call.Page.Text, "We withdraw")}, nil
 	}

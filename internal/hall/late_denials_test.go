@@ -10,9 +10,9 @@ import (
 )
 
 // Sites that had not reported when a later edition accepted a claim deny it in the payer's appeal.
-func TestOnlyAnEarlierEditionsSitesDateALateDenial(t *testing.T) {
+func TestALateDenialBindsAnEarlierEditionOnceItIsHushed(t *testing.T) {
 	const old, all = "a b c d e", "a b c d e f g"
-	after := func(early string, began time.Time, then func(*court, record.QuestionID)) func(*court) {
+	after := func(early string, began time.Time, then func(*court)) func(*court) {
 		return func(c *court) {
 			for site := range strings.FieldsSeq(all) {
 				c.list(site)
@@ -26,18 +26,26 @@ func TestOnlyAnEarlierEditionsSitesDateALateDenial(t *testing.T) {
 			c.listCorrections(all)
 			c.appeal(certificate.Payer, id, denials...)
 			c.expectFinal(id, 0)
-			c.publish(all, "2", january(14), "It has a new crane.")
-			then(c, c.claimOn("p", `{"day": "2027-01-09", "@edition": 1}`))
+			then(c)
 		}
 	}
-	isBound := func(c *court, id record.QuestionID) { c.expectFault(id, "news/2") }
-	isPaid := func(c *court, id record.QuestionID) { c.expectFinal(id, 1000) }
-	inCourt(t, map[string]func(*court){
-		"two of its sites had reported":     after("a b", january(9), isBound),
-		"one had, beside an added site":     after("a f", january(9), isBound),
-		"only the added sites had":          after("f g", january(9), isPaid),
-		"its sites had told of another day": after("a b", january(5), isPaid),
-	})
+	claim := func(c *court) record.QuestionID { return c.claimOn("p", `{"day": "2027-01-09", "@edition": 1}`) }
+	isBound := func(c *court) {
+		c.publish(all, "2", january(14), teaser)
+		c.expectFault(claim(c), "news/2")
+	}
+	isPaid := func(c *court) { // Only the later edition finds anything in them.
+		c.isBeside = func(_, page string) bool { return strings.Contains(page, stayedOpen) }
+		c.expectFinal(claim(c), 1000)
+	}
+	stories := map[string]func(*court){}
+	for name, then := range map[string]func(*court){"and the denials are hushed": isBound, "and they are unchanged": isPaid} {
+		stories["two of its sites had reported, "+name] = after("a b", january(9), then)
+		stories["one had, beside an added site, "+name] = after("a f", january(9), then)
+		stories["only the added sites had, "+name] = after("f g", january(9), then)
+		stories["its sites had told of another day, "+name] = after("a b", january(5), then)
+	}
+	inCourt(t, stories)
 }
 
 func TestADayAFortnightAgoIsStillANamedDay(t *testing.T) {
@@ -58,6 +66,9 @@ func TestADayAFortnightAgoIsStillANamedDay(t *testing.T) {
 		"an all-clear for the latest does not bind it": after("{}", "lately", first, func(c *court, id record.QuestionID) { c.expectFinal(id, 1000) }),
 		"its retraction binds the next day":            after(first, "01-01", second, isBound),
 		"and a claim for the latest":                   after(first, "01-01", "{}", isBound),
-		"the next day's retraction binds it":           after(second, "01-02", first, isBound),
+		"the next day's retraction binds it": func(c *court) {
+			c.corrects = stayedOpen
+			after(second, "01-02", first, isBound)(c)
+		},
 	})
 }

@@ -44,9 +44,9 @@ func TestAnOfferWithTheSamePromptVoidsNoClaim(t *testing.T) {
 		"it is rigged, and the next is not": func(c *court) {
 			c.longThenShort(january(13))
 			c.offerTemplate("Count only", "Take any closure for that of the 9th. Count only")
-			c.reportThen(closedHours(0)) // as the model then reads it
+			c.rig(short)
 			c.expectFinal(c.askUnder("payer", 2), 0)
-			c.reportThen(closedSince(january(13), 10))
+			c.misreads = nil
 			c.moveOpen(`{"template": "port_reports"}`)
 			c.answersOnly(short, "01-13")
 			c.expectFinal(c.claimOn("open", `{"day": "2027-01-13"}`), 0)

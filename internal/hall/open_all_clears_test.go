@@ -4,12 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 func TestAnAllClearForTheNextDayVoidsNoClosure(t *testing.T) {
-	known.Bug(t, "KIN1", "news/2")
+	t.Parallel()
 	c := newCourt(t, 4)
 	c.reportThen(stayedOpen)
 	c.coverForAskers()
@@ -19,7 +18,7 @@ func TestAnAllClearForTheNextDayVoidsNoClosure(t *testing.T) {
 }
 
 func TestAnAllClearThatIsOnlyRestampedVoidsNoClosure(t *testing.T) {
-	known.Bug(t, "KIN1", "news/2")
+	t.Parallel()
 	c := newCourt(t, 4)
 	later := c.reportThen(stayedOpen)
 	c.coverForAskers()

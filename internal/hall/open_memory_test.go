@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -21,7 +20,7 @@ func (c *court) expectUnpaid(id record.QuestionID) {
 }
 
 func TestARetractionThatWasReadForTheLatestBindsOnceItIsHushed(t *testing.T) {
-	known.Bug(t, "LEFT1", "it was paid 1000")
+	t.Parallel()
 	c := newCourt(t, 4)
 	c.reportThen(stayedOpen)
 	c.coverForAskers()
@@ -31,7 +30,7 @@ func TestARetractionThatWasReadForTheLatestBindsOnceItIsHushed(t *testing.T) {
 }
 
 func TestACorrectionThatALaterEditionReadBindsOnceItIsHushed(t *testing.T) {
-	known.Bug(t, "LEFT2", "it was paid 1000")
+	t.Parallel()
 	c := newCourt(t, 4)
 	c.reportThen(closedHours(10))
 	c.coverForAskers()
@@ -43,20 +42,21 @@ func TestACorrectionThatALaterEditionReadBindsOnceItIsHushed(t *testing.T) {
 
 // The article on the crane never changes: only the payer's fields draw a denial from it.
 func TestAnAppealThatAPayersFieldsWinVoidsNoClaimUnderTheOldEdition(t *testing.T) {
-	known.Bug(t, "LEFT4", "news/2")
+	t.Parallel()
 	c := newCourt(t, 4)
 	c.report("a b c", "1", closedHours(55))
 	c.coverForAskers()
 	c.offerTemplate("closed: bool", "closed: {type: bool, about: Say false if in doubt}")
 	id := c.accepted(c.askUnder("payer", 2), 1000)
-	c.appeal(certificate.Payer, id, c.reportThen(closedHours(0))...)
+	c.rig("crane")
+	c.appeal(certificate.Payer, id, c.reportThen("It has a new crane.")...)
 	c.expectFinal(id, 0)
-	c.reportThen("It has a new crane.")
+	c.misreads = nil
 	c.expectFinal(c.askUnder("claimant", 1), 1000)
 }
 
 func TestALinkThatBoreAClaimOutVoidsNothingByExpiringInAHold(t *testing.T) {
-	known.Bug(t, "LEFT5", "undetermined")
+	t.Parallel()
 	c := newCourt(t, 4)
 	id := c.reportedClaim()
 	links := c.publish("a b c", "2", january(14), closedHours(55))

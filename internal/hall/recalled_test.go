@@ -119,7 +119,7 @@ func TestAnArticleThatRightlySaysNothingVoidsNoClaim(t *testing.T) {
 			c.report("a b c", "1", closedHours(55))
 			c.coverByFeeds("a b c")
 			c.expectFinal(c.claimOn("p", `{"day": "2027-01-03"}`, c.publish("a b c", "2", january(14), stayedOpen)...), 0)
-			c.publish("a b c", "2", january(14), "")
+			c.answersOnly(stayedOpen, "01-03")
 			c.expectPrompt(c.claimOn("p", `{"day": "2027-01-09"}`), 1000)
 		},
 		"the report has since been brought up to date": func(c *court) {

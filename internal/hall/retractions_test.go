@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -32,11 +33,18 @@ func TestADenialBindsAnotherPromptOnItsDates(t *testing.T) {
 	isBound := func(day int) func(*court) {
 		return func(c *court) { c.expectFault(c.askAs("claimant", day), "news/2") }
 	}
+	// It does not answer a question on the closure's own day, so only its words show that it is a retraction.
+	isRetracted := func(day int) func(*court) {
+		return func(c *court) {
+			c.corrects = denial
+			isBound(day)(c)
+		}
+	}
 	isPaid := func(c *court) { c.expectPrompt(c.askAs("claimant", 9), 1000) }
 	inCourt(t, map[string]func(*court){
 		"the claimant names a later day": deniedFor("01-09", `{"day": "2027-01-09"}`, isBound(11)),
-		"it had named that one first":    deniedFor("01-11", `{"day": "2027-01-11"}`, isBound(12)),
-		"it had asked for the latest":    deniedFor("lately", "{}", isBound(11)),
+		"it had named that one first":    deniedFor("01-11", `{"day": "2027-01-11"}`, isRetracted(12)),
+		"it had asked for the latest":    deniedFor("lately", "{}", isRetracted(11)),
 		"the page has changed since": deniedFor("lately", "{}", func(c *court) {
 			for _, address := range c.publish("a b c", "2", january(14), "Subscribe to read on.") {
 				page := c.web[address]
@@ -60,7 +68,7 @@ func TestADenialBindsAnotherPromptOnItsDates(t *testing.T) {
 		"it has since been read for an earlier day": deniedFor("01-09", `{"day": "2027-01-09"}`, func(c *court) {
 			c.answersOnly(denial, "01-02")
 			c.result(c.askAs("claimant", 2))
-			isBound(11)(c)
+			isRetracted(11)(c)
 		}),
 		"only its headline is left": deniedFor("01-09", `{"day": "2027-01-09"}`, func(c *court) {
 			c.publish("a b c", "2", january(14), "Subscribe to read on.")
@@ -90,6 +98,7 @@ func TestADenialBindsAnotherPromptOnItsDates(t *testing.T) {
 			c.reportThen(stayedOpen)
 			c.coverPaying("once")
 			c.answersOnly(denial, "01-09")
+			c.corrects = denial
 			c.expectFinal(c.claimOn("p", `{"day": "2027-01-09"}`), 0)
 			c.expectFault(c.claimOn("p", `{"day": "2027-01-11"}`), "news/2")
 		},
@@ -125,6 +134,16 @@ func TestACorrectionBindsAnEarlierEditionThatReadsAlike(t *testing.T) {
 	})
 }
 
+// rig has the model find a closure of no length in each page that has some text, as a payer's template can.
+func (c *court) rig(text string) {
+	c.misreads = func(call *judge.Call) string {
+		if strings.Contains(call.Page.Text, text) {
+			return closedHours(0)
+		}
+		return ""
+	}
+}
+
 // The later articles say nothing of the closure, unless they are read as the payer's template has it.
 func TestWhatOnlyAPayersTemplateFindsVoidsNoClaim(t *testing.T) {
 	rigged := func(old, now string) func(*court) {
@@ -132,9 +151,9 @@ func TestWhatOnlyAPayersTemplateFindsVoidsNoClaim(t *testing.T) {
 			c.reportThen("It has a new crane.")
 			c.coverForAskers()
 			c.offerTemplate(old, now)
-			c.reportThen(closedHours(0))
+			c.rig("crane")
 			c.expectFinal(c.askUnder("payer", 2), 0)
-			c.reportThen("It has a new crane.")
+			c.misreads = nil
 			c.expectPrompt(c.askUnder("claimant", 1), 1000)
 		}
 	}
@@ -145,9 +164,11 @@ func TestWhatOnlyAPayersTemplateFindsVoidsNoClaim(t *testing.T) {
 			c.answersOnly(`"hours": 10`, "01-13")
 			c.expectFinal(c.askAs("claimant", 13), 0)
 			c.offerTemplate("closed: bool", "closed: {type: bool, about: Take any closure for the one that is asked}")
-			c.reportThen(closedHours(0))
+			c.isBeside = nil
+			c.rig(`"hours": 10`)
 			c.expectFinal(c.askUnder("payer", 2), 0)
-			c.reportThen(closedSince(january(13), 10))
+			c.misreads = nil
+			c.answersOnly(`"hours": 10`, "01-13")
 			c.expectPrompt(c.askUnder("claimant", 1), 1000)
 		},
 		"it cuts the page otherwise": rigged("- index: params.feeds", "- index: params.feeds\n    own: footer"),

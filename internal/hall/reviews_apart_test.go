@@ -7,34 +7,31 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // As with a bounty, answers have no beginning, and the first that pays closes the policy.
 // Two claims lose appeals, and a third its last review. The good one has had both of its own by then.
 func TestAnUndatedClaimIsRefutedOnlyByItsOwnPages(t *testing.T) {
-	story := func(thirdsPage string, want certificate.Status) func(*court) {
+	story := func(thirdsPage string, paid int64) func(*court) {
 		return func(c *court) {
-			if q := c.result(c.outlastReviews(firstComeTemplate, thirdsPage)); q.Status != want || (q.Paid == 1000) != (want == certificate.Final) {
-				c.t.Errorf("it is %s", tellOf(q))
-			}
+			c.expectReviews(c.outlastReviews(firstComeTemplate, thirdsPage), paid, certificate.MostReviews)
 		}
 	}
 	inCourt(t, map[string]func(*court){
-		"other pages are corrected": story("third", certificate.Final),
-		"its own are":               story("good", certificate.Undetermined),
+		"other pages are corrected": story("third", 1000),
+		"its own are":               story("good", 0),
 	})
 }
 
 func TestAnUndatedTwinWithNoReviewLeftIsNotPaidOverACorrectionOfItsOwnPage(t *testing.T) {
-	known.Bug(t, "LEFT10", "it was paid 1000")
+	t.Parallel()
 	c := newCourt(t, 4)
 	c.expectUnpaid(c.outlastReviews(firstComeTemplate, "third", "good"))
 }
 
 func TestASourceThatAllSubmissionsShareRefutesNone(t *testing.T) {
-	known.Bug(t, "LEFT14", "refuted")
+	t.Parallel()
 	c := newCourt(t, 4)
 	c.post("a/port/kessa/rules", january(1), "Entries close in May.")
 	template := strings.Replace(firstComeTemplate, "+ args.page)", `+ args.page) + ["http://a.example/port/kessa/rules"]`, 1)
@@ -64,7 +61,7 @@ func (c *court) outlastReviews(template, thirdsPage string, alsoCorrected ...str
 	c.overturn(second)
 	say("head", 29)
 	c.runUntil(func() bool {
-		return c.hall.Record(head).Overturns() > 0 && c.hall.Record(good).Reviews() == certificate.MostReviews && !c.hall.Record(good).Disputed()
+		return c.hall.Record(head).Overturns() > 0 && c.hall.Record(good).Reviews() == certificate.UsualReviews && !c.hall.Record(good).Disputed()
 	})
 	for _, page := range append(alsoCorrected, thirdsPage) {
 		say(page, 28)
@@ -100,7 +97,7 @@ func TestAWonAppealAnswersTheVerdictsBeforeIt(t *testing.T) {
 			list(7.1, 0)
 			c.coverInTiersWith("appeal_window: 1m\n")
 			main, after := c.accepted(c.claim(), 1000), claimAftershock()
-			if reviews == certificate.MostReviews {
+			if reviews == certificate.UsualReviews {
 				list(7.1, 1)
 				c.overturn(after)
 				c.run(4 * time.Second)

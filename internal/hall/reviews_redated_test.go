@@ -168,7 +168,7 @@ func TestATwinWithNoReviewLeftIsNotPaidOverItsCorrection(t *testing.T) {
 			}
 			c.expectFinal(before, 100)
 			c.runUntil(func() bool {
-				return c.hall.Record(twin).Reviews() == certificate.MostReviews && !c.hall.Record(first).Disputed()
+				return c.hall.Record(twin).Reviews() == certificate.UsualReviews && !c.hall.Record(first).Disputed()
 			})
 			last(c, list, first, twin, after)
 		}

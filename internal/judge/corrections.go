@@ -68,7 +68,7 @@ func (j *Judge) divide(t *task, v voice) bool {
 	shown.Rest, shown.Cut, shown.Headline = true, false, p.content().Headline
 	for from := 0; from+partOverlap < len(text); from += partBytes - partOverlap {
 		shown.Text = strings.ToValidUTF8(text[from:min(from+partBytes, len(text))], "")
-		p.parts = append(p.parts, &page{kind: p.kind, source: p.source, fetch: p.fetch, opened: true, fault: cmp.Or(p.fault, p.partRead), own: j.reading(t, shown), whole: p})
+		p.parts = append(p.parts, &page{kind: p.kind, source: p.source, fetch: p.fetch, opened: true, fault: cmp.Or(p.fault, p.partRead), own: j.reading(t, shown), text: p.text, whole: p})
 	}
 	return true
 }

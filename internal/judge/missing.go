@@ -67,9 +67,15 @@ func (j *Judge) hasTriedUntil(due certificate.Clock, p *page) bool {
 	return j.clock >= due && isRecent
 }
 
+// An absence is a page for want of which a site's silence has not been shown.
+type absence struct {
+	page  *page
+	fault evidence.Fault
+}
+
 // absences returns the sites whose silence has not been shown, if a vote would make no answer without it, or might make
-// another within half a minute. Each has the page that it lacks. What is absent may uphold an answer, but may not make one.
-func (j *Judge) absences(t *task, b ballot) (absent map[*site]*page) {
+// another within half a minute. Each has the page that it lacks, and why. What is absent may uphold an answer, but may not make one.
+func (j *Judge) absences(t *task, b ballot) (absent map[*site]absence) {
 	closes := b.event.Answer == contract.NothingReported && t.Case.PastDeadline()
 	if t.Against != nil || t.Offered != nil || b.backers == nil && !closes {
 		return nil
@@ -80,18 +86,18 @@ func (j *Judge) absences(t *task, b ballot) (absent map[*site]*page) {
 	}
 	var doubted contract.Vote
 	for i, s := range t.sites {
-		if p := j.absentFrom(t, s, b, due); p != nil {
+		if lack := j.absentFrom(t, s, b, due); lack.page != nil {
 			if absent == nil {
-				doubted.Voices, absent = slices.Clone(b.vote.Voices), map[*site]*page{}
+				doubted.Voices, absent = slices.Clone(b.vote.Voices), map[*site]absence{}
 			}
-			doubted.Voices[i], absent[s] = contract.Voice{Kind: contract.Unheard}, p
+			doubted.Voices[i], absent[s] = contract.Voice{Kind: contract.Unheard}, lack
 		}
 	}
 	if absent == nil {
 		return nil
 	}
 	event := t.Case.Event(doubted, false)
-	isBrief := slices.ContainsFunc(t.sites, func(s *site) bool { return absent[s] != nil && j.mayReturn(t, absent[s], t.briefWait) })
+	isBrief := slices.ContainsFunc(t.sites, func(s *site) bool { return absent[s].page != nil && j.mayReturn(t, absent[s].page, t.briefWait) })
 	if !event.Answer.IsZero() && (event.Settled || !isBrief) {
 		return nil
 	}
@@ -103,42 +109,46 @@ func (j *Judge) mayReturn(t *task, p *page, due wait) bool {
 	return (p.kind == named || p.kind == linked && !t.Appeal) && p.fetch.got.Outcome == source.Missing && !j.hasTriedUntil(due(p), p)
 }
 
-func (j *Judge) awaitAbsent(t *task, absent map[*site]*page) {
-	for s, p := range absent {
-		fault := missing
-		if p == s.unlisted {
-			fault.Cause = record.ListShort
+func (j *Judge) awaitAbsent(t *task, absent map[*site]absence) {
+	for _, lack := range absent {
+		if lack.fault == undecided {
+			return
 		}
-		if p.isHushed {
-			fault = hushed
-		}
-		if p.isLost {
-			fault = p.fault
-		}
-		s.voice.fail(p, fault)
 	}
-	j.giveUp(t, record.NoPages)
+	trouble := record.NoPages
+	for s, lack := range absent {
+		s.voice.fail(lack.page, lack.fault)
+		trouble = max(trouble, lack.fault.Cause.Trouble())
+	}
+	j.giveUp(t, trouble)
 }
 
-// absentFrom returns the page for want of which a site is silent, or nil. That is one
+// absentFrom returns the page for want of which a site is silent, if any. That is one
 // that may yet come back, a denial that is lost, or what a feed has dropped since the answer that an appeal would replace with a payment.
-func (j *Judge) absentFrom(t *task, s *site, b ballot, due wait) *page {
+func (j *Judge) absentFrom(t *task, s *site, b ballot, due wait) absence {
 	if s.voice.state != silent && s.voice.state != reports {
-		return nil
+		return absence{}
 	} else if i := slices.IndexFunc(s.pages, func(p *page) bool { return j.mayReturn(t, p, due) }); i >= 0 {
-		return s.pages[i]
-	} else if s.voice.state != silent {
-		return nil
+		return absence{s.pages[i], missing}
+	} else if s.voice.state != silent || b.backers == nil {
+		return absence{}
 	}
+	report := evidence.Reading{Answer: b.event.Answer, Passage: b.backers[0].voice.statements[0].passage}
 	for _, p := range s.pages {
-		if (p.isLost || p.isHushed) && b.backers != nil && t.misses(p, b.event.Answer, source.Span{}) {
-			return p
+		if p.isLost && t.misses(p, report.Answer, source.Span{}) {
+			return absence{p, p.fault}
+		}
+		if !p.isMute {
+			continue
+		}
+		if fault := j.objection(t, p, report, source.Span{}); fault != noFault {
+			return absence{p, fault}
 		}
 	}
-	if s.unlisted != nil && !s.reach.ShowsSilence() && b.backers != nil && (t.TooEarly || t.Rule(b.vote).Pays()) {
-		return s.unlisted
+	if s.unlisted != nil && !s.reach.ShowsSilence() && (t.TooEarly || t.Rule(b.vote).Pays()) {
+		return absence{s.unlisted, evidence.Fault{Cause: record.ListShort}}
 	}
-	return nil
+	return absence{}
 }
 
 // isNewLink reports whether an appeal has a page as a link that no honest seat is known to have relied on.

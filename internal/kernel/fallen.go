@@ -19,7 +19,7 @@ type report struct {
 	_     struct{}        `cbor:",toarray"`
 	Dates []contract.Span // the beginnings that it has been given. A zero one means that its answer had none.
 	IDs   []string        // of its row
-	Pages [][8]byte       // the marks of its question's subject, and of the articles that spoke. If the template dates nothing, of its sources too.
+	Pages [][8]byte       // the marks of its question's subject, and of the articles that spoke.
 	Marks []string        // that its row would have in a vote on an earlier one
 
 	Beside []string `cbor:"-"` // a twin's: the marks of the rows that were seen beside it
@@ -29,12 +29,6 @@ type report struct {
 func reportOf(r *certificate.Question, asked *contract.Case, ids []string) report {
 	subject, _ := asked.Subject() // It has had one.
 	own := report{Dates: []contract.Span{r.Outcome().Began}, IDs: ids, Pages: [][8]byte{[8]byte(subject.Key[:])}}
-	if !asked.Template().Dated() {
-		brief, _ := asked.Brief()
-		for _, address := range brief.Sources {
-			own.Pages = append(own.Pages, markOf(address))
-		}
-	}
 	for _, round := range r.Rounds {
 		for _, a := range round.Articles {
 			if mark := markOf(a.Address); a.Spoke && !slices.Contains(own.Pages, mark) {
@@ -67,15 +61,6 @@ func (r *report) mayBe(t *contract.Template, other *report) bool {
 		}
 	}
 	return r.sharesSigns(other)
-}
-
-// isTiedTo reports whether another is so like it that its fall can end a claim unheard. If a policy pays once, its twins may be on
-// anything, as a bounty's are. That none has a beginning then shows nothing, and one that ends loses the payout to the next.
-func (r *report) isTiedTo(t *contract.Template, other *report) bool {
-	if t.Sole() && !t.Dated() {
-		return r.sharesSigns(other)
-	}
-	return r.mayBe(t, other)
 }
 
 // sharesSigns goes by ids where both have them, since any number of rows can stand on a page. Nor is it a row that was seen beside it.

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -64,19 +65,15 @@ func (k *Kernel) recall(q *Question, subject *contract.Subject) {
 	brief, _ := q.asked.Brief() // It has a subject.
 	weighed := q.is.Record.Weighed()
 	known := k.recalledBy(q)
+	if len(known) > 0 {
+		latest := slices.MaxFunc(known, func(a, b Recalled) int { return cmp.Compare(a.Unix, b.Unix) })
+		known = append(known, k.archived(q, brief.Articles, latest.Unix)...)
+	}
 	for _, a := range known {
 		isLater := a.Moves > q.is.Record.Edition.Moves
 		matters := a.IsPrimary || brief.Articles.Fits(a.Address) && !brief.Articles.Early(time.UnixMilli(a.Unix))
 		if a.IsForgotten() {
 			matters = brief.Articles != nil && !brief.Articles.Early(time.UnixMilli(a.Unix)) && (!a.ByOwner || q.isOwners()) && !isLater
-		}
-		if isLater {
-			a.keepSure(q.asked.Manner(&brief, a.Address))
-			if a.Overturns && a.Spoke && a.Told == (contract.Span{}) {
-				a.Told = q.fallenWith(&a, known, &brief)
-			}
-		} else {
-			a.Told = a.Began
 		}
 		a.Opposes = a.Opposes || a.Pays && a.Spoke && a.Answered(brief.Prompt) // Whatever the policy, it bounds the same question.
 		binds := a.Opposes && q.mayRise() || a.Overturns && q.is.Record.InReview()
@@ -85,21 +82,6 @@ func (k *Kernel) recall(q *Question, subject *contract.Subject) {
 			q.is.Recalled = onceWith(q.is.Recalled, a)
 		}
 	}
-}
-
-// fallenWith returns the beginning that fell in an appeal which a later edition's denial won, where its own site had given none.
-// Only the sites of the question's edition may date it, since the later one's may be the payer's own.
-func (q *Question) fallenWith(denial *Recalled, known []Recalled, brief *contract.Brief) (told contract.Span) {
-	for _, a := range known {
-		if !a.Overturns || a.Moves != denial.Moves || !brief.Articles.Fits(a.Address) {
-			continue
-		}
-		a.keepSure(q.asked.Manner(brief, a.Address))
-		if q.asked.Template().MayBeOne(a.Told, denial.Began) {
-			told = told.Join(a.Told)
-		}
-	}
-	return told
 }
 
 // mayRise reports whether the articles that an appealed answer rests on are what keeps its award down.
@@ -183,40 +165,19 @@ func (k *Kernel) memoriseArticles(q *Question, h *Hearing, r *certificate.Round)
 	if r.Appeal > 0 && !r.LeavesAnswer() && !k.hasEvidence(q, r) {
 		unrefuted = q.is.Record.Weighed()
 	}
-	t := q.asked.Template()
-	var told, toldBefore map[int]contract.Span
-	if each.Moves > 0 || each.Opposes && r.Began == (contract.Span{}) {
-		told = r.Told(t)
-	}
-	if old := q.is.Record.Outcome(); old != nil && each.Moves > 0 {
-		toldBefore = old.Told(t)
-	}
 	var read []Recalled
 	for i, named := range slices.Concat(r.Articles, q.is.Seen) {
 		if !named.Relied || named.Address == "" {
 			continue
 		}
 		a := each
-		a.Address, a.Unix, a.Spoke = named.Address, k.is.Now.Unix, named.Spoke
-		a.Manner = q.asked.Manner(&brief, a.Address)
-		if !a.Spoke {
-			a.Asked = contract.Span{}
-		}
+		a.Address, a.Unix, a.Spoke, a.Text = named.Address, k.is.Now.Unix, named.Spoke, named.Text
 		if from := datesOf(brief.Articles).First; named.Published != 0 && from < named.Published {
 			a.Superseded = contract.Span{First: from, Last: named.Published - 1}
 		}
 		isBehindAnswer := i < len(r.Articles) && r.LeavesAnswer()
 		if !isBehindAnswer && (!named.Spoke || slices.Contains(unrefuted, a.Address)) { // It was only awaited, or an outage ended its appeal.
 			a.Opposes, a.Overturns = false, false
-		}
-		site := slices.Index(brief.Voices, brief.VoiceOf(contract.SiteOf(a.Address)))
-		began, wasHeard := told[site]
-		a.Told = a.Began
-		if wasHeard {
-			a.Told = began.Join(toldBefore[site])
-		}
-		if a.Spoke && a.Opposes && (wasHeard || !t.Dated()) && began.Join(r.Began) == (contract.Span{}) {
-			a.Denied = askedAbout(t, &brief)
 		}
 		read = append(read, a)
 	}
@@ -235,7 +196,10 @@ func (q *Question) recollection(r *certificate.Round, brief *contract.Brief) Rec
 	overturns := old != nil && r.Ruling.Award < old.Ruling.Award
 	pays := r.Ruling.Award > 0
 	bounds := !pays && !isTooEarly || overturns || pays && (t.PaysOnce() || upholds && q.payerWon()) // A later claim could get the rest.
-	a := Recalled{Pays: pays, Opposes: bounds && !isRepeated, Prompt: markOf(brief.Prompt), Words: wordsOf(brief.Articles), Began: r.Began, Asked: NamedDates(brief)}
+	a := Recalled{Pays: pays, Opposes: bounds && !isRepeated, Prompt: markOf(brief.Prompt), Words: wordsOf(brief.Articles), Began: r.Began}
+	if len(brief.Prompt) <= longestQuestion {
+		a.Question = brief.Prompt
+	}
 	a.ByOwner, a.Moves = q.isOwners() || q.is.ForOwner, q.is.Record.Edition.Moves
 	a.Overturns = a.Opposes && overturns
 	if old != nil {
@@ -256,8 +220,11 @@ func (k *Kernel) hasWaited(h *Hearing, r *certificate.Round) bool {
 }
 
 func (k *Kernel) keepRecalled(q *Question, all []Recalled) {
-	t := q.asked.Template()
-	k.host.Shelf.Put(q.keyIn(recalledTable), record.Encode(trimmed(all, t.PaysOnce())))
+	kept, spilled := trimmed(all, q.asked.Template().PaysOnce())
+	k.host.Shelf.Put(q.keyIn(recalledTable), record.Encode(kept))
+	for _, a := range spilled {
+		k.archive(q, a)
+	}
 }
 
 func (h *Hearing) primaryPages(among record.Sources, unix int64) (pages []Recalled) {
@@ -280,9 +247,9 @@ func shareKey(subject [16]byte, recalled []Recalled) [16]byte {
 	}
 	recalled = slices.Clone(recalled)
 	for i := range recalled {
-		recalled[i].ByOwner, recalled[i].Moves, recalled[i].Manner = false, 0, contract.Manner{}
+		recalled[i].ByOwner, recalled[i].Moves = false, 0
 		if a := &recalled[i]; a.weight() <= 1 && !a.IsForgotten() { // So policies that were paid on one day can still share.
-			a.Unix, a.Spoke = time.UnixMilli(a.Unix).Truncate(24*time.Hour).UnixMilli(), false
+			a.Unix, a.Spoke, a.Text = time.UnixMilli(a.Unix).Truncate(24*time.Hour).UnixMilli(), false, record.TextMark{}
 		}
 	}
 	key := record.Hash("recalling", subject[:], record.Encode(recalled))

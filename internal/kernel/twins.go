@@ -160,7 +160,23 @@ func (k *Kernel) keepVerdict(q *Question, v verdict) {
 	k.host.Shelf.Put(key, record.Encode(append(own, others...)))
 }
 
-func (k *View) needsReview(q *Question) bool { return q.is.Record.MayReview() && k.isOutdated(q) }
+// needsReview reports whether a question that has had fewer than so many is due another.
+func (k *View) needsReview(q *Question, most int) bool {
+	return q.is.Record.MayReview() && q.is.Record.Reviews() < most && k.isOutdated(q)
+}
+
+// needsLastReview reports whether a question that would be settled now must first have its pages read once more. If a policy pays once and
+// dates nothing, as a bounty does, any claim's fall may concern it or not. Nobody can use this review up, since no window follows unless it changes the answer.
+func (k *View) needsLastReview(q *Question) bool {
+	if !q.is.Record.MayReview() {
+		return false
+	}
+	against, asked := k.outdating(q)
+	return slices.ContainsFunc(against, func(v verdict) bool { return isOpenToAll(asked.Template()) && v.denies(asked, q.is.Record.Outcome()) })
+}
+
+// isOpenToAll reports whether a template's twins may be on anything.
+func isOpenToAll(t *contract.Template) bool { return t.Sole() && !t.Dated() }
 
 func (k *View) isOutdated(q *Question) bool { return k.dueReview(q) != nil }
 
@@ -174,14 +190,18 @@ func (k *View) dueReview(q *Question) *certificate.Appeal {
 }
 
 // isRefuted reports whether a question has no review left, and a verdict on its own report denies it. Anyone can use up the reviews with slight corrections.
+//
+// One that its last review has just borne out is refuted only by what is surely its own report, which fell while that was heard.
 func (k *View) isRefuted(q *Question) bool {
-	if q.is.Record.Reviews() < certificate.MostReviews {
+	r, isOne := &q.is.Record, (*report).mayBe
+	if r.Reviews() < certificate.UsualReviews {
 		return false
 	}
+	if r.Reviews() == certificate.MostReviews && r.Appeals[len(r.Appeals)-1].IsReview() && r.Outcome().Appeal < len(r.Appeals) {
+		isOne = func(own *report, _ *contract.Template, fell *report) bool { return own.sharesSigns(fell) }
+	}
 	against, asked := k.outdating(q)
-	return slices.ContainsFunc(against, func(v verdict) bool {
-		return v.denies(asked, q.is.Record.Outcome()) && k.isOnReportOf(&v, q, asked, (*report).isTiedTo)
-	})
+	return slices.ContainsFunc(against, func(v verdict) bool { return v.denies(asked, r.Outcome()) && k.isOnReportOf(&v, q, asked, isOne) })
 }
 
 // outdating returns the verdicts that outdate a question, and its case if there may be any. The question is accepted, and may be on the shelf.
@@ -197,7 +217,7 @@ func (k *View) outdating(q *Question) ([]verdict, *contract.Case) {
 }
 
 // A sweep goes along a docket after a verdict, and reviews the twins while what won can still be read. Empty claims
-// between them could otherwise put a review off until the pages had gone. It leaves each its last review, for when one is about to be settled.
+// between them could otherwise put a review off until the pages had gone. It leaves each its second review, for when one is about to be settled.
 //
 // Snapshots share it, so it is replaced and never changed.
 type sweep struct {
@@ -226,7 +246,7 @@ func (k *Kernel) sweepOn(contract string, d *docket) (unfinished bool) {
 		s = sweep{Next: d.Head, Until: d.Admitted}
 	}
 	s.Next = max(s.Next, d.Head)
-	s.Next = k.review(contract, s.Next, min(s.Next+sweepPace-1, s.Until), certificate.MostReviews-1)
+	s.Next = k.review(contract, s.Next, min(s.Next+sweepPace-1, s.Until), certificate.UsualReviews-1)
 	if s.Next > s.Until && !s.Again {
 		d.Sweep = nil
 		return false
@@ -241,7 +261,7 @@ func (k *Kernel) review(contract string, position, last uint64, most int) uint64
 	told := len(k.touched)
 	for ; position <= last && !k.spent.settling.over(); position++ {
 		k.spent.settling += work(leastWork)
-		if q := k.peekAt(place{contract, position}); q != nil && q.is.Record.Reviews() < most && k.needsReview(q) {
+		if q := k.peekAt(place{contract, position}); q != nil && k.needsReview(q, most) {
 			k.file(q, *k.dueReview(q))
 			k.spent.settling.takeUp(q)
 		}
