@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -70,4 +71,62 @@ func TestAClaimantCannotCrowdOutACorrectionThatTheOwnerBrought(t *testing.T) {
 func TestWhatAnAskerCrowdsOutVoidsNoLossOfOtherDates(t *testing.T) {
 	t.Parallel()
 	afterOverfilling("claimant", certificate.Payer, -55, 5)(newCourt(t, 4))
+}
+
+// Sixty short closures, thirty days apart, are each claimed with their corrections. Long ones between them are claimed last, and so is the first, once its corrections are unlisted.
+func TestAnOldPolicyForgetsNoCorrectionAndOpposesNoOtherLoss(t *testing.T) {
+	t.Parallel()
+	const closures, apart = 60, 30
+	c, day := newCourt(t, 4), func(n int) int { return (n - closures) * apart }
+	c.mustTake(record.Request{Kind: record.Publish, App: "payer", Body: []byte(exampleText("port_reports"))})
+	c.mustTake(record.Request{Kind: record.Create, App: "payer", Subject: "port_reports", Body: fmt.Appendf(nil,
+		`[{"id": "p", "params": {"port": "Kessa", "payout": 1000, "articles": ["/news/*"], "feeds": %s}, "cover": {"from": "2020-01-01T00:00:00Z"}}]`, addressList("a b c", "feed"))})
+	for n := range closures {
+		links := c.publish("a b c", fmt.Sprint("fix", n), january(day(n)+4), closedSince(january(day(n)), 5))
+		c.expectFinal(c.claimClosure(day(n), 55, links...), 0)
+	}
+	for _, n := range []int{0, 7, 20} {
+		c.expectPrompt(c.claimClosure(day(n), 55), 0)
+		c.expectPrompt(c.claimClosure(day(n)+apart/2, 55), 1000)
+	}
+}
+
+// flood has the claimant ask about one day on so many reports of a short closure, all earlier than the 12th.
+func (c *court) flood(day, articles int) {
+	for n := range articles / 6 {
+		var links []string
+		for alias := range 3 {
+			links = append(links, c.publish("a b", fmt.Sprint("flood", n, "-", alias), january(day+1).Add(time.Duration(n)*time.Minute), closedSince(january(day), 5))...)
+		}
+		c.result(c.askAs("claimant", day, links...))
+	}
+}
+
+func TestACorrectionThatIsCrowdedOutIsNotPaidOver(t *testing.T) {
+	crowded := func(day, articles, claimed int) func(*court) {
+		return func(c *court) {
+			c.report("a b c", "1", closedHours(55))
+			c.coverForAskers()
+			c.expectFinal(c.askAs("claimant", 9, c.correct("a b c")...), 0)
+			c.flood(day, articles)
+			c.expectUnpaid(c.askAs("claimant", claimed))
+		}
+	}
+	inCourt(t, map[string]func(*court){
+		"by other dates":                      crowded(-30, 240, 9),
+		"and the claimant names another day":  crowded(-30, 240, 12),
+		"by more than a claim has room for":   crowded(8, 240, 9),
+		"by more than a claim may look among": crowded(-30, 1200, 9),
+	})
+}
+
+func TestAFloodOfArticlesOnItsOwnDatesVoidsNoClaim(t *testing.T) {
+	known.Bug(t, "HOLD1", "more articles than it can remember")
+	c := newCourt(t, 4)
+	c.coverForAskers()
+	c.list("c")
+	c.report("a b", "1", "")
+	c.flood(8, 240)
+	c.report("a b c", "1", closedHours(55))
+	c.expectFinal(c.askAs("claimant", 9), 1000)
 }

@@ -3,6 +3,7 @@ package hall_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -133,3 +134,34 @@ pays: every_time
 max_age: 30s
 audit: all
 `
+
+// The liars are the quickest, so they can be most of the first seats that give a text.
+func TestLiarsCannotChooseTheTextThatAPolicyRemembers(t *testing.T) {
+	t.Parallel()
+	const address = "http://a.example/news/open"
+	whole := record.MarkOf(strings.Repeat("The port stayed open. ", 20))
+	for name, planted := range map[string]record.TextMark{"a teaser": record.MarkOf(teaser), "a longer one": {Length: 200}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCrowd(t, 10, noBench)
+			c.insure("feeds", fromFeeds, `{"threshold": 48}`)
+			c.mind = func(d kernel.Duty) conduct {
+				if c.lies(d.To) {
+					return reads(12)
+				}
+				return conduct{answer: reads(12).answer, late: 3 * int(d.To)}
+			}
+			c.articles = func(d kernel.Duty) []string {
+				named := record.ArticleName{Address: address, Spoke: true, Text: whole}
+				if c.lies(d.To) {
+					named.Text = planted
+				}
+				return []string{named.String()}
+			}
+			for i := range 20 {
+				if got := c.await(c.ask("feeds", fmt.Sprint("i", i)), time.Minute).Outcome().Articles; len(got) != 1 || got[0].Text != whole {
+					t.Errorf("claim %d rests on %v", i, got)
+				}
+			}
+		})
+	}
+}

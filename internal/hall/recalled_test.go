@@ -195,10 +195,9 @@ func TestUnpaidClaimsDoNotCrowdOutACorrectionThatAFirstHearingRead(t *testing.T)
 			crowded(c, claimsThatFit)
 			c.expectFinal(c.claim(), 0)
 		},
-		"there is none": func(c *court) {
+		"it is in the archive": func(c *court) {
 			crowded(c, 18)
-			c.expectFault(c.claim(), "more articles than it can remember")
-			c.expectPrompt(c.claimOn("p", `{"day": "2027-01-09"}`, c.publish("a b c", "3", january(16), closedHours(60))...), 1000)
+			c.expectFinal(c.claim(), 0)
 		},
 	})
 }

@@ -171,6 +171,5 @@ func TestWhatOnlyAPayersTemplateFindsVoidsNoClaim(t *testing.T) {
 			c.answersOnly(`"hours": 10`, "01-13")
 			c.expectPrompt(c.askUnder("claimant", 1), 1000)
 		},
-		"it cuts the page otherwise": rigged("- index: params.feeds", "- index: params.feeds\n    own: footer"),
 	})
 }

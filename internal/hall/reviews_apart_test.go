@@ -133,3 +133,25 @@ func TestSilenceUpholdsAShockThatWasSeenBesideTheOneThatFell(t *testing.T) {
 	c.listShocks("a", []any{quake(3, january(9), 139, "deleted")})
 	c.expectReviews(main, 1000, 1)
 }
+
+// The last review opens the windows again if it changes the answer. No review is then left, so the next fall may concern the claim.
+func TestAClaimantCannotUseUpTheLastReview(t *testing.T) {
+	t.Parallel()
+	c := newCourt(t, 4)
+	say := func(page string, hours int) {
+		for site := range strings.FieldsSeq("a b c") {
+			c.post(site+"/port/kessa/"+page, january(12), closedHours(hours))
+		}
+	}
+	good := c.outlastReviews(firstComeTemplate, "third")
+	say("good", 56)
+	c.runUntil(func() bool { return c.hall.Record(good).Overturns() > 0 })
+	say("late", 55)
+	late := c.accepted(c.claimOn("p", `{"page": "late", "by": "flo"}`), 1000)
+	say("good", 20)
+	say("late", 20)
+	c.overturn(late)
+	if q := c.result(good); q.Cause != certificate.Refuted || q.Reviews() != certificate.MostReviews {
+		t.Errorf("after %d reviews it is %s", q.Reviews(), tellOf(q))
+	}
+}

@@ -191,27 +191,18 @@ func (k *Kernel) tryAfterPause(q *Question, o origin, draw certificate.Draw, r *
 	named := certificate.Naming{Articles: r.Articles}
 	o.Seen, o.Due = named.Seen(o.Seen), q.is.TryDue
 	o.Unsettled = o.Unsettled || q.is.Refuting != nil || q.is.Record.Unsettles(held.Kept)
-	if !o.Unsettled {
-		o.Weighed = append(o.Weighed, q.harmless(o.Seen)...)
+	if report := q.is.Record.SureReport(q.asked.Template()); report != nil && !o.Unsettled && held.Kept.Count.Verdict == certificate.Passed {
+		o.Harmless = held.Kept.BearingOut(q.asked, report.Answer)
 	}
 	h := k.call(certificate.Hearing{Subject: o.Subject.Key, Draw: draw, Repeat: true}, o, q.asked, false)
 	h.is.Parked, h.is.Trouble = held.Since, record.NoPages
 	k.wait(q, h)
 }
 
-// harmless returns the articles that only repeated the standing answer to a hold's kept count, and in which no try has read anything else since.
-// They may expire, as the answer's own may. Any other may be a correction, and is waited for to the end.
-func (q *Question) harmless(seen []certificate.Article) (addresses []string) {
-	kept, report := q.is.Record.Held().Kept, q.is.Record.SureReport(q.asked.Template())
-	if report == nil || kept.Count.Verdict != certificate.Passed || !kept.Count.Upholds {
-		return nil
-	}
-	for _, a := range kept.BearingOut(q.asked, report.Answer) {
-		if slices.ContainsFunc(seen, func(since certificate.Article) bool { return since.Address == a.Address && since.Text.IsSameAs(a.Text) }) {
-			addresses = append(addresses, a.Address)
-		}
-	}
-	return addresses
+// isHarmless reports whether an article only repeated the standing answer to a hold's kept count, and no seat is known to have read
+// another text there since. It may expire, as the answer's own may. Any other that has spoken may be a correction, and is waited for to the end.
+func (o *origin) isHarmless(seen certificate.Article) bool {
+	return slices.ContainsFunc(o.Harmless, func(a certificate.Article) bool { return a.Address == seen.Address && a.Text.IsSameAs(seen.Text) })
 }
 
 // Due returns when a hearing's seats may first be called. Only a try in a hold has to wait for that.
