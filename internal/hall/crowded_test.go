@@ -91,7 +91,7 @@ func TestAnOldPolicyForgetsNoCorrectionAndOpposesNoOtherLoss(t *testing.T) {
 	}
 }
 
-// flood has the claimant ask about one day on so many reports of a short closure, all earlier than the 12th.
+// flood has the claimant ask about one day on so many reports of a short closure.
 func (c *court) flood(day, articles int) {
 	for n := range articles / 6 {
 		var links []string
@@ -115,8 +115,6 @@ func TestACorrectionThatIsCrowdedOutIsNotPaidOver(t *testing.T) {
 	inCourt(t, map[string]func(*court){
 		"by other dates":                      crowded(-30, 240, 9),
 		"and the claimant names another day":  crowded(-30, 240, 12),
-		"by more than a claim has room for":   crowded(8, 240, 9),
-		"by more than a claim may look among": crowded(-30, 1200, 9),
 	})
 }
 

@@ -156,6 +156,15 @@ func TestADenialThatLosesItsTextIsNotPaidOver(t *testing.T) {
 		"the teaser still answers the old question": replaced(plain, stayedOpen+teaser),
 		"and the claimant has that read first":      replaced(plain, stayedOpen+teaser, "{}"),
 		"no two readers had seen the same":          replaced((*court).advertise, strings.Repeat(teaser, 20)),
+		"it had lessened a payout, and a long teaser denies another day": func(c *court) {
+			c.reportThen(closedHours(50))
+			c.coverByTheHour()
+			c.expectFinal(c.claimOn("p", `{"day": "2027-01-09"}`), 50)
+			c.reportThen(stayedOpen + strings.Repeat(teaser, 20))
+			c.answersOnly(teaser, "01-13")
+			c.expectFinal(c.claimOn("p", `{"day": "2027-01-13"}`), 0)
+			c.expectFault(c.claimOn("p", `{"day": "2027-01-10"}`), "news/2")
+		},
 		"the claimant finds a question that a long teaser answers": func(c *court) {
 			c.askedForTheLatest()
 			c.reportThen(closedSince(january(13), 1) + strings.Repeat(teaser, 20))

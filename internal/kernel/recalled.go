@@ -122,22 +122,31 @@ func (a *Recalled) share(other *Recalled) {
 
 // merge takes in another reading of the same article. That only widens what it is about, unless it weighs more, which merge reports.
 func (a *Recalled) merge(read Recalled) (weighsMore bool) {
+	first, second := *a, read
+	if read.Spoke && (!a.Spoke || read.Opposes && !a.Opposes) {
+		first, second = read, *a
+	}
 	if weighsMore = read.weight() > a.weight(); weighsMore {
 		*a, read = read, *a
 	} else if read.Opposes { // It may have been corrected in place.
 		a.Unix = read.Unix
 	}
 	a.share(&read)
-	switch {
-	case !read.Spoke:
-	case !a.Spoke:
-		a.Spoke, a.Prompt, a.Words, a.Text, a.Question = true, read.Prompt, read.Words, read.Text, read.Question
-	case a.Prompt == read.Prompt:
-		a.Text, a.Question = a.Text.Join(read.Text), cmp.Or(a.Question, read.Question)
-	case a.Text != record.TextMark{}: // Otherwise a claimant could have a teaser answer some question, and pass for the text that is not known.
-		a.Text = a.Text.Join(read.Text)
-	}
+	a.keepSaid(&first, &second)
 	return weighsMore
+}
+
+// keepSaid keeps the question of the first reading in which it spoke against a payment, and the texts of both.
+// A claimant could otherwise find a question that a teaser answers, and have that pass for the article.
+func (a *Recalled) keepSaid(first, second *Recalled) {
+	a.Spoke, a.Prompt, a.Words, a.Text, a.Question = first.Spoke, first.Prompt, first.Words, first.Text, first.Question
+	switch {
+	case !second.Spoke:
+	case a.Prompt == second.Prompt:
+		a.Text, a.Question = a.Text.Join(second.Text), cmp.Or(a.Question, second.Question)
+	case a.Text != record.TextMark{}:
+		a.Text = a.Text.Join(second.Text)
+	}
 }
 
 // withRecalled adds the articles that a hearing has read.
