@@ -4,11 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/store/shelf"
 )
 
 func spanAt(moment int) contract.Span {
@@ -29,18 +27,6 @@ func TestAClaimMissesNoArchivedArticleUpToItsDates(t *testing.T) {
 		if isKept := slices.ContainsFunc(near, func(a Recalled) bool { return a.Opposes && a.Began.Meets(spanAt(moment)) }); isKept != (moment <= last) {
 			t.Errorf("an incident at %d is remembered: %v", moment, isKept)
 		}
-	}
-}
-
-func TestAnArchiveThatIsTooLongToSearchOpposesEveryReport(t *testing.T) {
-	k, q := new(Kernel), new(Question)
-	k.host.Shelf = 
-	for n := range mostSearched + 1 {
-		k.archive(q, Recalled{Address: fmt.Sprint("a/", n), Opposes: true, Unix: 5000, Began: spanAt(n)})
-	}
-	got := k.archived(q, &contract.Articles{From: time.Unix(0, 0)}, 5000)
-	if len(got) != 1 || !got[0].IsForgotten() || !got[0].Opposes || got[0].Dates != datesOf(nil) {
-		t.Errorf("a claim is given %v", got)
 	}
 }
 

@@ -14,4 +14,4 @@
 
 **Cost.** On such a policy, a twin on other pages that two reviews have borne out is paid unless the payer appeals it too.
 
-**Left.** That cost is open, as [LEFT10](LEFT10-an-undated-twin-outlasts-its-reviews.md), and so is [LEFT14](LEFT14-a-shared-source-refutes-a-submission.md).
+**Left.** A third review has since replaced this fix: see [LEFT10](LEFT10-an-undated-twin-outlasts-its-reviews.md) and [LEFT14](LEFT14-a-shared-source-refutes-a-submission.md).

@@ -23,3 +23,5 @@ Nor is one that has spoken only to a later edition's [own way of reading](EVID2-
 | the payer asks for the latest closure | the article is on a second closure, and the first is owed | it is a correction that moved the beginning, and the model does not find it to bear on the day that is asked. That is paid |
 
 **Cost.** A policy keeps each article's words, and not their mark.
+
+**Since.** [The article's text](../what-a-policy-remembers.md) has taken the place of this fix. The model now compares such an article with the report, so neither row is a limit.
