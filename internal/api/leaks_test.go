@@ -18,11 +18,16 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // A key that has expired may be added again, with fewer scopes than when it set its webhook.
 func TestAWebhookNeedsItsKeysScopesAtEachDelivery(t *testing.T) {
+	virtual.Test(t, testAWebhookNeedsItsKeysScopesAtEachDelivery)
+}
+
+func testAWebhookNeedsItsKeysScopesAtEachDelivery(t *testing.T) {
 	n := newNetwork(t)
 	for scopes, want := range map[string]bool{"ask": false, "manage": false, "read manage": true} {
 		_, key, err := n.client().NewToken(t.Context(), "broker", strings.Fields(scopes), time.Time{})
@@ -35,6 +40,10 @@ func TestAWebhookNeedsItsKeysScopesAtEachDelivery(t *testing.T) {
 }
 
 func TestACheckOfAChangeNamesNoPolicyOfAnothers(t *testing.T) {
+	virtual.Test(t, testACheckOfAChangeNamesNoPolicyOfAnothers)
+}
+
+func testACheckOfAChangeNamesNoPolicyOfAnothers(t *testing.T) {
 	n := newNetwork(t)
 	rival := n.enrol("rival")
 	policies := make([]client.Policy, 1000)
@@ -49,6 +58,10 @@ func TestACheckOfAChangeNamesNoPolicyOfAnothers(t *testing.T) {
 }
 
 func TestASponsorCannotExportAPolicysTerms(t *testing.T) {
+	virtual.Test(t, testASponsorCannotExportAPolicysTerms)
+}
+
+func testASponsorCannotExportAPolicysTerms(t *testing.T) {
 	n := newNetwork(t)
 	public, secret, _ := ed25519.GenerateKey(nil)
 	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "held", Params: []byte(kessa), Cover: always, Holder: hex.EncodeToString(public)}))
@@ -63,6 +76,10 @@ func TestASponsorCannotExportAPolicysTerms(t *testing.T) {
 }
 
 func TestAKeyThatCannotReadMakesNoPublicPolicy(t *testing.T) {
+	virtual.Test(t, testAKeyThatCannotReadMakesNoPublicPolicy)
+}
+
+func testAKeyThatCannotReadMakesNoPublicPolicy(t *testing.T) {
 	n := newNetwork(t)
 	manager, _, err := n.client().NewToken(t.Context(), "manager", []string{"manage"}, time.Time{})
 	check(t, err)
@@ -72,6 +89,10 @@ func TestAKeyThatCannotReadMakesNoPublicPolicy(t *testing.T) {
 }
 
 func TestANodeThatMayHaveMissedARevocationServesNothingPrivate(t *testing.T) {
+	virtual.Test(t, testANodeThatMayHaveMissedARevocationServesNothingPrivate)
+}
+
+func testANodeThatMayHaveMissedARevocationServesNothingPrivate(t *testing.T) {
 	n := newNetwork(t)
 	stolen, key, err := n.client().NewToken(t.Context(), "stolen", []string{"read"}, time.Time{})
 	check(t, err)
@@ -87,6 +108,10 @@ func TestANodeThatMayHaveMissedARevocationServesNothingPrivate(t *testing.T) {
 }
 
 func TestARevokedKeyReadsNothingAtANodeThatWasLevelAMomentBefore(t *testing.T) {
+	virtual.Test(t, testARevokedKeyReadsNothingAtANodeThatWasLevelAMomentBefore)
+}
+
+func testARevokedKeyReadsNothingAtANodeThatWasLevelAMomentBefore(t *testing.T) {
 	n := newNetwork(t)
 	id := n.ask("k")
 	n.runUntil(id, certificate.Final)
@@ -113,6 +138,10 @@ func (b timed) Sync(ctx context.Context) error {
 }
 
 func TestNoPartOfAWaitOutlastsItsTimeout(t *testing.T) {
+	virtual.Test(t, testNoPartOfAWaitOutlastsItsTimeout)
+}
+
+func testNoPartOfAWaitOutlastsItsTimeout(t *testing.T) {
 	n := newNetwork(t)
 	id := n.ask("k")
 	n.runUntil(id, certificate.Accepted)
@@ -126,6 +155,10 @@ func TestNoPartOfAWaitOutlastsItsTimeout(t *testing.T) {
 }
 
 func TestTheWordsOfARefusedRequestAreOnNoDisk(t *testing.T) {
+	virtual.Test(t, testTheWordsOfARefusedRequestAreOnNoDisk)
+}
+
+func testTheWordsOfARefusedRequestAreOnNoDisk(t *testing.T) {
 	n := newNetwork(t)
 	_, early := n.client().Appeal(t.Context(), n.ask("k"), "a", "The cook was ashore.")
 	_, invalid := n.client().Ask(t.Context(), "kessa", "bad", []byte(`{"colour":"red"}`), client.WithStatement("Our cook fell ill."))
@@ -167,7 +200,7 @@ func TestOneApplicationsStreamsTakeOnlyTheirShareOfANode(t *testing.T) {
 	follow := func(token string) *bufio.Scanner {
 		r, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, n.urls[at]+"/v1/events?after=now", nil)
 		r.Header.Set("Authorization", "Bearer "+token)
-		response, err := http.DefaultClient.Do(r)
+		response, err := virtual.Client(n.t).Do(r)
 		check(t, err)
 		t.Cleanup(func() { response.Body.Close() })
 		return bufio.NewScanner(response.Body)

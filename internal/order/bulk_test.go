@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // largeBlock returns a commit, two parts that are to be noted, and one that is not.
@@ -131,7 +132,10 @@ func TestADiskThatFillsWithLargeBlocksSaysSo(t *testing.T) {
 }
 
 func TestABackupHasLargeBlocksAndDamageToThemIsCalledDamage(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testABackupHasLargeBlocksAndDamageToThemIsCalledDamage)
+}
+
+func testABackupHasLargeBlocksAndDamageToThemIsCalledDamage(t *testing.T) {
 	cfg := diskConfig
 	cfg.Dir = t.TempDir()
 	d, err := openDisk(cfg, vfs.Default)
@@ -199,7 +203,10 @@ func TestLargeBlocksAreWrittenOnceAndSurvivePowerLosses(t *testing.T) {
 }
 
 func TestSeamALargeBlockIsReplayedFromItsFile(t *testing.T) {
-	t.Parallel()
+	virtual.Parallel(t, testSeamALargeBlockIsReplayedFromItsFile)
+}
+
+func testSeamALargeBlockIsReplayedFromItsFile(t *testing.T) {
 	s := newScript(t)
 	s.victim.signer.clearAbove(0)
 	id := s.propose(0, strings.Repeat("x", 2*bulkBytes))
