@@ -10,14 +10,14 @@ A policy remembers the articles that spoke against a payment. A later claim may 
 | it is a correction, and the claimant has named a day that it does not answer | not be paid |
 | it is about another day, or only a payer's rigged edition found anything in it | be paid |
 
-The policy knew only what the article's votes had been. So it guessed, from five spans of dates and four marks of how each edition reads a page. Each guess moved the error to the other side:
+The policy knew only what the article's votes had been. So it guessed, from six spans of dates and four marks of how each edition reads a page. Each guess moved the error to the other side:
 [TWIN2](bugs/TWIN2-another-question-voids-a-claim.md), [EVID1](bugs/EVID1-a-denial-binds-one-prompt.md), [REDO1](bugs/REDO1-an-all-clear-voids-a-closure.md), [KIN1](bugs/KIN1-an-all-clear-for-another-day.md) and [LEFT1](bugs/LEFT1-a-hushed-retraction-is-paid-over.md) are one chain.
 [EVID2](bugs/EVID2-a-correction-binds-one-edition.md), [REDO6](bugs/REDO6-one-more-field-loses-a-correction.md), [LEFT2](bugs/LEFT2-a-later-editions-correction-is-hushed.md) and [LEFT4](bugs/LEFT4-a-payers-fields-win-its-own-appeal.md) are another. No guess could be right, since the three cases have the same votes.
 
 ## The rule
 
 Ask the page. If it still has its text, the claim's own edition reads it for the report's own day, and compares it with the report. If it has lost its text, it counts as gone.
-Three of the five spans went, and so did all that was kept about editions.
+Three of the six spans went, and so did all that was kept about editions.
 
 ## The options
 
@@ -38,11 +38,11 @@ Only the last was built. The others were rejected on paper.
 
 | option | stories that then paid what is not owed |
 |---|---|
-| only read it under today's prompt | 17 |
+| only read it under today's prompt | 18 |
 | also read it for the report's own day | 5 |
 | **and ask whether it contradicts the report** | 0, once those five stories say that their page is a retraction |
 
-My first guess was that the comparison alone would do. It would, with a good model. But all 17 stories then rested on one yes or no, and the lab's stub models say yes to any criteria.
+My first guess was that the comparison alone would do. It would, with a good model. But all 18 stories then rested on one yes or no, and the lab's stub models say yes to any criteria.
 The second reading needs no new skill of a model. The comparison is still needed where a template dates nothing, or a retraction does not answer a question on its own day. Neither has been tried on a real model.
 
 **Liars.** The digest is that of most seats, and the length is the middle one. Quick liars can be most of the first seats, so a count climbs while seats differ on the length and either side could be liars.

@@ -113,8 +113,8 @@ func TestACorrectionThatIsCrowdedOutIsNotPaidOver(t *testing.T) {
 		}
 	}
 	inCourt(t, map[string]func(*court){
-		"by other dates":                      crowded(-30, 240, 9),
-		"and the claimant names another day":  crowded(-30, 240, 12),
+		"by other dates":                     crowded(-30, 240, 9),
+		"and the claimant names another day": crowded(-30, 240, 12),
 	})
 }
 
