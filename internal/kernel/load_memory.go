@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"encoding/hex"
-	"math"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -37,13 +36,12 @@ func (k *Kernel) LoadMemory(p *stream.Policy, editions []record.Edition) {
 	}
 }
 
-// carryRecalled takes an article to have been asked about any date, since that was not noted. So it goes on binding every claim on its incident.
+// carryRecalled leaves an article's text and question unknown, since neither was kept. So it goes on binding every claim on its incident to which it says nothing.
 func carryRecalled(a stream.Recalled) Recalled {
 	return Recalled{
 		Address: a.Address, IsPrimary: a.IsPrimary, Opposes: a.Opposes, Pays: a.Pays, Overturns: a.Overturns, Spoke: a.Spoke,
 		Prompt: a.Prompt, Words: carriedWords(a.Words), ByOwner: a.ByOwner, Unix: a.Unix,
-		Began: carrySpan(a.Began), Told: carrySpan(a.Began), Dates: carrySpan(a.Dates), Superseded: carrySpan(a.Superseded),
-		Asked: contract.Span{First: math.MinInt64, Last: math.MaxInt64},
+		Began: carrySpan(a.Began), Dates: carrySpan(a.Dates), Superseded: carrySpan(a.Superseded),
 	}
 }
 
