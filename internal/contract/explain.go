@@ -72,7 +72,7 @@ func (c *Case) paysWith(s *scope, i int, v ref.Val) bool {
 // It gives a line only if paying changes just once, and exactly at one of them.
 func (c *Case) line(s *scope, i int) (side string, line float64) {
 	field := c.template.rules[i].field
-	stated := slices.Compact(slices.Sorted(slices.Values(c.template.award.thresholds(s, field))))
+	stated := slices.Compact(slices.Sorted(slices.Values(c.template.thresholds(s, field))))
 	if len(stated) > maxLines {
 		return "", 0
 	}
@@ -146,7 +146,10 @@ func (t *Template) Combines() bool {
 func (t *Template) TakesLinks() bool { return t.articles != nil }
 
 // A Gap is a time with no cover, in which an incident began. From or Until is zero if it has no such end.
-type Gap struct{ From, Began, Until time.Time }
+type Gap struct {
+	From, Began, Until time.Time
+	Vague              bool // it began no later than Began, and the pages gave no day
+}
 
 // Uncovered returns the gap that an answer's incident began in, or the zero one.
 func (c *Case) Uncovered(a Answer) (gap Gap) {
@@ -164,6 +167,9 @@ func (c *Case) Uncovered(a Answer) (gap Gap) {
 			break
 		}
 		gap.From = p.Until
+	}
+	if span := c.template.Span(a); span.Vague() {
+		gap.Began, gap.Vague = c.onClock(span.Last), true
 	}
 	return gap
 }

@@ -89,6 +89,8 @@ func (c *Case) worthUnder(period int, a Answer) worth {
 		w.Sums = undecided
 	} else if w.Most > 0 && c.template.topsUp() && !c.template.dates(a) {
 		w.Sums, w.why = ruling.Sums{}, Undated
+	} else if c.template.Span(a).Undated() { // It may be older than any terms, however long they have been in force.
+		w.Least = 0
 	}
 	return w
 }

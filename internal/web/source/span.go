@@ -62,6 +62,18 @@ func (s Span) Changed(at Stamp) Span {
 	return s
 }
 
+// Latest returns the last moment at which the page may have been changed, or the zero time if it states no publication.
+func (s Span) Latest() time.Time {
+	const furthestWest = 12 * time.Hour
+	switch {
+	case !s.IsStated():
+		return time.Time{}
+	case s.To.HasOffset:
+		return s.To.At
+	}
+	return s.To.End().Add(furthestWest)
+}
+
 // greatestOffset is how far any zone is from UTC.
 const greatestOffset = 14 * time.Hour
 
