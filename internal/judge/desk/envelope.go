@@ -37,8 +37,8 @@ func quotes(given ...any) (texts []string) {
 
 // endOfThought closes what a reasoning model writes before its reply. Some servers leave out the opening tag.
 var (
-	startOfThought = regexp.MustCompile(`(?i)^(<(think|thinking|reasoning)>|\[think\]|<\|channel\|>analysis)`)
-	endOfThought   = regexp.MustCompile(`(?i)</(think|thinking|reasoning)>|\[/think\]|<\|channel\|>final`)
+	startOfThought = regexp.MustCompile(`(?i)^(<(think|thinking|thought|reasoning)>|\[think\]|<\|channel\|>analysis|<\|channel>thought)`)
+	endOfThought   = regexp.MustCompile(`(?i)</(think|thinking|thought|reasoning)>|\[/think\]|<\|channel\|>final|<channel\|>`)
 )
 
 // findEnvelope salvages the answer from any thinking, prose or code fence around

@@ -60,6 +60,8 @@ var replies = map[string]string{
 	"Sure {really}!\n```json\n" + whole + "\n```\nAnything else?":                       late,
 	`<think>Maybe {"answer": {"minutes": 5}}?</think>` + whole:                          late,
 	`I must reply {"answer": ANSWER}. Perhaps {"minutes": 5}.` + "\n</think>\n" + whole: late,
+	`<thought>It is {"answer": ANSWER}.</thought>` + whole:                              late,
+	`<|channel>thought It is {"answer": ANSWER}.<channel|>` + whole:                     late,
 	`[THINK]{"answer": "not_reported"}? No.[/THINK]` + whole:                            late,
 	whole + " That is, " + strings.ReplaceAll(whole, ": ", ":"):                         late,
 	`{"Answer": {"Minutes": 90, "diverted": false, "summary": null,}` + quoted:          late,

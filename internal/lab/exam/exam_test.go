@@ -73,6 +73,7 @@ func TestEachKindOfQuestionIsGraded(t *testing.T) {
 		want             Grade
 	}{
 		{anEvent, `{"happened": true, "when": "2027-03-15"}`, Right},
+		{anEvent, `{"happened": true, "when": null}`, Right},
 		{anEvent, `{"happened": false}`, WrongNo},
 		{anEvent, `"not_reported"`, NoAnswer},
 		{anEvent + `, "right": "cannot be told"`, `"not_reported"`, Right},

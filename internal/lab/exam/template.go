@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -61,13 +62,16 @@ func (q *Question) draft() (draft, error) {
 	return draft{}, errors.New("kind must be event, cover, figure, choice or standard")
 }
 
-// event is like event_market, on something that cannot have happened before.
+// event is like event_market. It is about the year up to its last day, and about something that cannot have happened before that.
 func (q *Question) event() (draft, error) {
-	if _, err := q.dayStart("by", q.By); err != nil {
+	last, err := q.dayStart("by", q.By)
+	if err != nil {
 		return draft{}, err
 	}
-	closes := fmt.Sprintf(`at(%q, "23:59:59", params.zone)`, q.By)
+	first := last.AddDate(-1, 0, 1).Format(time.DateOnly)
+	opens, closes := fmt.Sprintf(`at(%q, "00:00", params.zone)`, first), fmt.Sprintf(`at(%q, "23:59:59", params.zone)`, q.By)
 	return draft{keys: keys{
+		"period": keys{"of": "when", "from": strconv.Quote(first), "until": strconv.Quote(q.By), "zone": "params.zone", "never_before": "true"},
 		"prompt": q.Question + " If so, when?\nA page that says only that it is planned, expected or has not happened yet reports nothing.",
 		"answer": keys{
 			"happened": keys{"type": "bool", "about": "True if it has happened, and false only if it no longer can."},
@@ -76,7 +80,7 @@ func (q *Question) event() (draft, error) {
 		"equivalence": keys{"happened": "exact", "when": keys{"within": "24h"}},
 		"deadline":    keys{"at": closes + " + days(2)", "answer": keys{"happened": false}},
 		"pays":        "once",
-	}, conditions: []string{"answer.happened", "answer.when <= " + closes}}, nil
+	}, conditions: []string{"answer.happened", "answer.when >= " + opens, "answer.when <= " + closes}}, nil
 }
 
 // cover is like port_reports.
