@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/fstest"
@@ -35,8 +36,9 @@ func packed(text string) *fstest.MapFile {
 
 var corpus = fstest.MapFS{
 	"news/gale1.html.gz": packed(lead), "news/storm.html.gz": packed(lead), "news/fete.html.gz": packed("Tarn will hold a fete."),
-	"feeds/notice.txt": {Data: []byte(lead)},
-	"news/" + origins:  {Data: []byte(`{"gale1": {"url": "https://www.times.co.uk/2027/a?b"}, "storm": {"url": "https://post.com/b"}, "fete": {"url": "https://echo.org/c"}}`)},
+	"news/review.html.gz": packed(lead + "</p></article><aside><p>Correction: Tarn was never closed, says a reader who lives by the quay.</p></aside><article><p>"),
+	"feeds/notice.txt":    {Data: []byte(lead)},
+	"news/" + origins:     {Data: []byte(`{"gale1": {"url": "https://www.times.co.uk/2027/a?b"}, "storm": {"url": "https://post.com/b"}, "review": {"url": "https://echo.org/d"}, "fete": {"url": "https://echo.org/c"}}`)},
 }
 
 func question(more string) Question {
@@ -94,6 +96,16 @@ func TestEachKindOfQuestionIsGraded(t *testing.T) {
 		if m := sit(t, question(c.question), c.answer); m.Grade != c.want {
 			t.Errorf("%s, answered %s: %s, want %s: %s", c.question, c.answer, m.Grade, c.want, m.Answer)
 		}
+	}
+}
+
+// Scraps from beside a piece of work would omit everything, and so fail it.
+func TestOnlyTheOwnTextOfAPieceOfWorkIsRead(t *testing.T) {
+	const onePage = `, "pages": ["news/review"]`
+	work, report := sit(t, question(`"kind": "standard", "criteria": ["It names the port."]`+onePage), `true`), sit(t, question(aFigure+onePage), `53`)
+	isOfRest := func(r trial.Reading) bool { return r.Rest != "" }
+	if slices.ContainsFunc(work.Readings, isOfRest) || !slices.ContainsFunc(report.Readings, isOfRest) {
+		t.Errorf("work is read as %+v, and a report as %+v", work.Readings, report.Readings)
 	}
 }
 
