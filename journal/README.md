@@ -17,6 +17,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [answers-as-votes](answers-as-votes.md) | A vote is the seat's own answer, and each draw is from the seal of the block that called for it. It costs a step, and stops the attacks on valid claims. |
 | [one-ruling](one-ruling.md) | A vote is what each site said. Rank the sites by their awards, and pay the least that is owed. |
 | [outcomes](outcomes.md) | Every result is awarded, denied or unresolved. Each SDK works that out from what is sealed, so old results have one and no node can lie about it. |
+| [a-question-about-a-period](a-question-about-a-period.md) | A market is asked about its days, and a report of another occurrence is put aside by rule. An index's dates show no silence, and an earthquake is paid only once it is reviewed. |
 | [liars-under-hearings](liars-under-hearings.md) | Liars try each lie on the real count first. Each attack is measured alone, and two of them still miss a limit: a third who fall silent at once, and a third who hold up a borderline appeal. |
 | [kernel](kernel.md) | A small kernel decides, and steering only asks. It is explored exhaustively among four validators, fuzzed among more, and checked by planted faults. |
 | [one-count](one-count.md) | One pure function counts ruled votes: the first answer with a bar passes, a beginning is a span, and an appeal is a first hearing. |
@@ -154,6 +155,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [promises-under-faults](promises-under-faults.md) | An independent review held the promises against a record of clients while real validators failed, and checked the fault tests that changed. Four are weaker. |
 | [outside-checks](outside-checks.md) | Keep the list of promises and its outside checker in the repository. Lists each run, and the bug behind each row that broke. |
 | [quicker-checks](quicker-checks.md) | Run the checks side by side, but keep the largest sets of clusters apart. |
+| [a-steady-ci](a-steady-ci.md) | Run tests that wait in virtual time, give real processes their own cores, and take seeds from the tree. |
 | [rules-3-measured](rules-3-measured.md) | The simpler rules leave the wait as it was, for 2% more pages and 6% more CPU. Names the oracle for a new hall. |
 | [peak-at-400](peak-at-400.md) | The runs of the rewritten hall and log on 400 real validators, and what gave way in each. |
 | [an-unheard-appeal](an-unheard-appeal.md) | A sure answer outlives an appeal only if that appeal bore it out, so no outage has a corrected answer paid. |
