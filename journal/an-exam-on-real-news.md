@@ -35,9 +35,25 @@ Each is one run, and model-labelled. Tokens are for one seat and one question, a
 | the prototype of vague reports | these | knew the pages | 31 of 32 | 0 | 8 of 8 | 3,650 |
 | fe2fbafc | kept back | cold | 17 of 27 | 2 | 13 of 13 | 4,600 |
 | the prototype | kept back | cold | 24 of 27 | 0 | 13 of 13 | 3,755 |
+| **with [the mended form](the-form-of-a-reply.md), vague dates and periods** | **these** | **cold** | **31 of 32** | **0** | **8 of 8** | **3,690** |
+
+The last reader answered all 97 prompts in one context, where a validator's model sees one at a time. No reply needed a repair, no report was missed, and none was invented on a silent page.
+The rules were designed with these 40 questions in view, so the score on those that are kept back is the harder test. It has not been taken again.
+
+The one miss is s13. One site dates two diagnoses to "last week", and the other to "earlier this month". That month straddles the start of cover, so the claim is unresolved where it should be denied.
 
 The ten misses of fe2fbafc had four causes. Five pages dated their event only by a week or a month, and two gave no date. Two pieces of work failed by omission.
 In one question two sites differed, on the same side of the threshold. Forecasts, rumours, other places and other languages caused no miss, against our guess.
+
+## What the last reader found unclear
+
+None of these cost an answer. We left the prompts as they were, since a changed prompt needs a new cold reader.
+
+- Whether "announced Monday", or a clock time with no day, makes a date sure, and what offset to give when no place is named.
+- Whether "so far" needs "at least", and what to write for "roughly".
+- How much to infer from captions and teasers.
+- How "In billions of dollars" goes with "write it with its multiplier".
+- What to quote when a criterion is met by an absence.
 
 ## What it does not show
 

@@ -56,7 +56,7 @@ It may now object beside an article on another event, which can delay an answer 
 
 **The quote is checked against the figure, narrowly.** Requiring the figure to be in its quote would refuse right answers: "five days" gives 120 hours, two cases and a third give 3,
 and German writes 50,000 as 50.000. So a figure is doubted only if the quote has that very figure, and has it only with a bound or a multiplier. Even that can be wrong, as for a field whose description says "in millions".
-So the model is asked once more, and then believed. The check thus costs a call, and refuses no answer that a model stands by. It doubted none of the exam's saved replies.
+So the model is asked once more, and then believed. The check thus costs a call, and refuses no answer that a model stands by. It doubted none of a cold reader's 97 replies to the exam.
 It does not catch a figure that a planted order supplied, with a quote that has no figure.
 
 **Long passages may be quoted in any order.** A model quotes in the order of the fields. A list of quotes was already taken if any one was on the page, so the order protected nothing.
