@@ -1,8 +1,13 @@
 package kernel
 
 import (
+	"strconv"
+	"time"
+
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
 // Recorded returns a seat's record.
@@ -38,4 +43,14 @@ func (k *Kernel) takeBatch(b record.Batch) {
 	}
 	k.Take(votes)
 	votes.Release()
+}
+
+// FromOverfullArchive returns what a claim is given from an archive with one more article than it may search.
+func FromOverfullArchive(s shelving.Shelf) []Recalled {
+	k, q := new(Kernel), new(Question)
+	k.host.Shelf = s
+	for n := range mostSearched + 1 {
+		k.archive(q, Recalled{Address: strconv.Itoa(n), Opposes: true, Unix: 5000, Began: contract.Span{First: 1, Last: 1}})
+	}
+	return k.archived(q, &contract.Articles{From: time.Unix(0, 0)}, 5000)
 }
