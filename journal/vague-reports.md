@@ -70,6 +70,8 @@ Now each time that the award works out without the answer is evaluated once, and
 - Taking an undated loss to be from the last 30 days. A follow-up two months later would be a new incident, and be paid again.
 - Barring a month, like an undated report, from being the event that other sites back. The oracle found that a site which was down could then turn a payment into none, so seats would have disagreed by luck.
 - Using the first hearing's rule as an appeal's fallback. It drops vague sites, where an appeal must count them as silent. The oracle found a denial that two sites of four then turned into a payment.
+- Requiring every denial to hold both ways. In simulation, a claim with one dated site, one vague site and a 404 waited 43 s in each hearing for a site that could never have made it pay. An appeal on the same pages could also turn a denial into an unresolved claim.
+  A denial now stands unless enough of the closer sites leave a payment possible.
 
 ## How it is tested
 
@@ -82,4 +84,4 @@ The oracle of `internal/rules/ruling` has vague and undated words, and checks ev
 - A loss that is known only by its month cannot be told from another in that month. A second one there is paid only once two of the claims are surely apart.
 - Sites that publish on the day of a loss end its span at different times, so a seat reads the third site too.
 - A page that is changed and does not say so can make a late event look timely, if a quorum of sites do that.
-- A site that names a month can bear out sites that date two different losses in it. An appeal takes one of those for unclear, so it may leave such a payment unresolved.
+- A site that names a month can bear out sites that date two different losses in it. An appeal takes one of those for unclear, so it may leave such a payment unresolved. Nor is a site that is down waited for on the chance that it names such a month.

@@ -194,7 +194,7 @@ func (h hearing) worthWaiting(r Ruling, terms Terms, payable bool) bool {
 		return true
 	}
 	if r.Low == r.High {
-		return r.Low == 0 && slices.ContainsFunc(degrees[:], h.awaitsDate)
+		return r.Low == 0 && h.anyReports(h.filled, IsVague) && h.closerSitesMayPay(h.filled, h.quorum, terms, asWanted)
 	}
 	if h.combines() || !h.backed || slices.ContainsFunc(degrees[:], h.mayBeDated) {
 		return true

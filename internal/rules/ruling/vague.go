@@ -74,7 +74,7 @@ func (f Form) lend(voices []Voice, isVague vagueness, when Bounds) []Voice {
 
 // lenders returns the sites that are not vague, and the time that a majority and a quorum of those vouch for, if they do.
 func (h hearing) lenders(voices []Voice, quorum int, isVague vagueness) (others []Voice, when Bounds, ok bool) {
-	others = slices.DeleteFunc(slices.Clone(voices), func(v Voice) bool { return h.reports(v, isVague) })
+	others = h.withoutVague(voices, isVague)
 	if len(others) == len(voices) || len(others) < quorum {
 		return nil, when, false
 	}
@@ -84,6 +84,10 @@ func (h hearing) lenders(voices []Voice, quorum int, isVague vagueness) (others 
 
 // rankVague ranks some sites, of which at least one is vague.
 func (h hearing) rankVague(voices []Voice, quorum int, terms Terms, unheard Sums) Ruling {
+	asSaid := h.rankAsSaid(voices, quorum, terms, unheard)
+	if asSaid.High == 0 && !h.closerSitesMayPay(voices, quorum, terms, unheard) {
+		return asSaid
+	}
 	var found []Ruling
 	for _, isVague := range degrees {
 		others, when, ok := h.lenders(voices, quorum, isVague)
@@ -91,11 +95,12 @@ func (h hearing) rankVague(voices []Voice, quorum int, terms Terms, unheard Sums
 			continue
 		}
 		r := h.rankAsSaid(others, quorum, terms, unheard)
-		r = r.either(h.rankAsSaid(h.lend(voices, isVague, when), quorum, terms, unheard))
+		for _, meaningIt := range [][]Voice{voices, h.withoutVague(voices, isUndated)} { // Those that name a period may, though the undated do not.
+			r = r.either(h.rankAsSaid(h.lend(meaningIt, isVague, when), quorum, terms, unheard))
+		}
 		r.Answer = h.withWhen(r.Answer, when)
 		found = append(found, r)
 	}
-	asSaid := h.rankAsSaid(voices, quorum, terms, unheard)
 	if found == nil {
 		return asSaid
 	}
@@ -103,6 +108,23 @@ func (h hearing) rankVague(voices []Voice, quorum int, terms Terms, unheard Sums
 		found = append(found, asSaid) // Vague sites may prove a payment by themselves, as two do that name a month within the cover.
 	}
 	return payingMost(found[0], found[1:])
+}
+
+// closerSitesMayPay reports whether a majority and a quorum of the sites that date an event more closely each leave a payment possible.
+// Vague sites then cannot deny it, however many they are. Otherwise a majority denies it, as any other does.
+func (h hearing) closerSitesMayPay(voices []Voice, quorum int, terms Terms, unheard Sums) bool {
+	atMost := Terms{Awards: func(s Statement) Sums {
+		most := terms.Awards(s).Most
+		return Sums{most, most}
+	}}
+	return slices.ContainsFunc(degrees[:], func(isVague vagueness) bool {
+		others := h.withoutVague(voices, isVague)
+		return quorum <= len(others) && len(others) < len(voices) && h.rankAsSaid(others, quorum, atMost, unheard).Low > 0
+	})
+}
+
+func (f Form) withoutVague(voices []Voice, isVague vagueness) []Voice {
+	return slices.DeleteFunc(slices.Clone(voices), func(v Voice) bool { return f.reports(v, isVague) })
 }
 
 // payingMost returns one ruling, unless another pays more.
@@ -136,29 +158,14 @@ func (h hearing) mayBeDated(isVague vagueness) bool {
 	return h.anyReports(h.filled, isVague) && count(h.filled, mayLend) >= h.quorum
 }
 
-// awaitsDate reports whether they may, and so far lend none.
-func (h hearing) awaitsDate(isVague vagueness) bool {
-	if !h.mayBeDated(isVague) {
-		return false
-	}
-	_, _, isDated := h.lenders(h.filled, h.quorum, isVague)
-	return !isDated
-}
-
 // yields reports whether an undated report must leave it to a dated one to be the event, since it could join any two incidents.
 func (f Form) yields(report Statement, voices []Voice) bool {
 	return isUndated(f.when(report)) && slices.ContainsFunc(voices, func(v Voice) bool { return !f.reports(v, isUndated) && f.Backs(report, v) })
 }
 
-// datedFirst orders reports that have a date before those that have none.
-func (f Form) datedFirst(a, b Statement) int {
-	switch x, y := isUndated(f.when(a)), isUndated(f.when(b)); {
-	case x == y:
-		return 0
-	case x:
-		return 1
-	}
-	return -1
+// undatedBackers counts the sites with no date that bear a report out. Of two reports with as many backers, the one with fewer of these is the event.
+func (f Form) undatedBackers(report Statement, voices []Voice) int {
+	return count(voices, func(v Voice) bool { return f.reports(v, isUndated) && f.Backs(report, v) })
 }
 
 // vaguerThan picks out the vague times that may be an answer's own, and say less than it does.
@@ -173,6 +180,11 @@ func (f Form) vaguerThan(answer Statement) vagueness {
 func ruleVaguer(vote []Voice, form Form, terms Terms, old *Ruling, patient bool) Ruling {
 	isVaguer := form.vaguerThan(old.Answer)
 	best := ruleEitherWay(vote, form, terms, old, patient, isVaguer)
+	if old.High == 0 && !old.Refuted && best.Low == 0 && best.High > 0 {
+		if again := rule(vote, form, terms, old, patient); again.High == 0 {
+			return again // A denial stands on the sites that made it.
+		}
+	}
 	form.lendsNoDate = true // What follows is what vague sites prove by themselves: those that name a period, and then all.
 	found := []Ruling{ruleEitherWay(vote, form, terms, old, patient, func(when Bounds) bool { return isVaguer(when) && isUndated(when) })}
 	if !form.combinesUndated(vote) {

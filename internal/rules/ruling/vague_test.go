@@ -11,7 +11,7 @@ import (
 
 // The cover of these policies runs from hour 10. So 55@20 is within it, and so is the vague 55@12..90, while 55@0..90 may be before it.
 var (
-	vagueWords = strings.Fields("- ? ! 55@20 47@20 31@20 55@80 55@12..90 31@12..90 55@0..90 55@..90 49@..90 31@..90 55@..5")
+	vagueWords = strings.Fields("- ? ! 55@20 47@20 31@20 20+@20 55@80 55@12..90 31@12..90 55@0..90 55@..90 49@..90 31@..90 55@..5")
 	vagueTerms = []hearing{{policy: "bought", quorum: 2}, {policy: "bought", quorum: 2, combine: "largest"}, {policy: "bought", quorum: 2, market: true}}
 )
 
@@ -80,6 +80,9 @@ func TestAmongVagueSitesOneThatIsDownCostsOnlyTime(t *testing.T) {
 			continue
 		}
 		for _, word := range vagueWords {
+			if joinsTwo := r.Low == 0 && isVague(word) && slices.Contains(h.words, "55@80"); joinsTwo {
+				continue // Nobody waits for a period that would have sites on two incidents bear each other out.
+			}
 			if then := h.with(down, word).rule(); then.Note != ruling.Waits && then.Low != r.Low {
 				t.Fatalf("%+v is paid %d, and %d once the site says %s", h, r.Low, then.Low, word)
 			}
@@ -87,14 +90,14 @@ func TestAmongVagueSitesOneThatIsDownCostsOnlyTime(t *testing.T) {
 	}
 }
 
-func TestAnAppealOnTheSameVaguePagesChangesNoPayment(t *testing.T) {
+func TestAnAppealOnTheSameVaguePagesChangesNothing(t *testing.T) {
 	t.Parallel()
 	for h := range vagueHearings {
 		r := h.rule()
 		if !decides(r) || slices.Contains(h.words, "55@80") || slices.Contains(h.words, "55@..5") { // An appeal takes a site that dates another incident for unclear.
 			continue
 		}
-		if again := ruling.Rule(h.vote(), h.form(), h.terms(), &r, true); again.Low != r.Low {
+		if again := ruling.Rule(h.vote(), h.form(), h.terms(), &r, true); again.Low != r.Low || isFinal(r) && !isFinal(again) {
 			t.Fatalf("%+v gives %+v, and on appeal %+v", h, r, again)
 		}
 	}
@@ -107,24 +110,28 @@ func TestEverydayVagueCases(t *testing.T) {
 		paid int64
 		note ruling.Note
 	}{
-		"undated":                                 {"55@..90 55@..90 55@..90", hearing{}, 0, ruling.AcrossThreshold},
-		"on pages from before the cover":          {"55@..5 55@..5", hearing{}, 0, ruling.Exact},
-		"a month within the cover":                {"55@12..90 55@12..90", hearing{}, 5000, ruling.Exact},
-		"the month in which it was bought":        {"55@0..90 55@0..90", hearing{}, 0, ruling.AcrossThreshold},
-		"one site lends no date":                  {"55@20 55@..90 55@..90", hearing{}, 0, ruling.AcrossThreshold},
-		"an undated site joins no two incidents":  {"55@20 55@80 55@..90", hearing{}, 0, ruling.AcrossThreshold},
-		"undated figures take no date to be paid": {"31@20 31@20 55@..90 55@..90", hearing{combine: "largest"}, 0, ruling.AcrossThreshold},
-		"nor to deny":                             {"49@20 49@20 47@..90 47@..90 47@..90", hearing{}, 0, ruling.AcrossThreshold},
-		"a month proves what early reports leave": {"20+@20 20+@20 55@12..90 55@12..90", hearing{combine: "largest"}, 5000, ruling.Exact},
-		"a site that is down may give the day":    {"55@20 55@..90 55@..90 ?", hearing{}, 0, ruling.Waits},
-		"follow-ups overturn nothing":             {"55@..90 55@..90 -", hearing{old: "55@20"}, 5000, ruling.Exact},
-		"nor does a month across the purchase":    {"55@0..90 55@0..90", hearing{old: "55@20"}, 5000, ruling.Exact},
-		"nor a page that was changed since":       {"55@12..110 55@12..110", hearing{old: "55@12..90", policy: "bought and ended"}, 5000, ruling.Exact},
-		"an undated correction denies nothing":    {"31@..90 31@..90", hearing{old: "55@20"}, 0, ruling.AcrossThreshold},
-		"and pays nothing":                        {"55@..90 55@..90", hearing{old: "31@20"}, 0, ruling.AcrossThreshold},
-		"a correction by its month pays":          {"55@12..90 55@12..90", hearing{old: "31@20"}, 5000, ruling.Exact},
-		"undated sites outvote no correction":     {"31@20 31@20 55@..90 55@..90 55@..90", hearing{old: "55@20"}, 0, ruling.AcrossThreshold},
-		"they keep no answer that is refuted":     {"55@..90 55@..90", hearing{old: "55@20", refuted: true}, 0, ruling.Conflict},
+		"undated":                                   {"55@..90 55@..90 55@..90", hearing{}, 0, ruling.AcrossThreshold},
+		"on pages from before the cover":            {"55@..5 55@..5", hearing{}, 0, ruling.Exact},
+		"a month within the cover":                  {"55@12..90 55@12..90", hearing{}, 5000, ruling.Exact},
+		"the month in which it was bought":          {"55@0..90 55@0..90", hearing{}, 0, ruling.AcrossThreshold},
+		"one site lends no date":                    {"55@20 55@..90 55@..90", hearing{}, 0, ruling.AcrossThreshold},
+		"an undated site joins no two incidents":    {"55@20 55@80 55@..90", hearing{}, 0, ruling.AcrossThreshold},
+		"undated figures take no date to be paid":   {"31@20 31@20 55@..90 55@..90", hearing{combine: "largest"}, 0, ruling.AcrossThreshold},
+		"nor to deny":                               {"49@20 49@20 47@..90 47@..90 47@..90", hearing{}, 0, ruling.AcrossThreshold},
+		"a month proves what early reports leave":   {"20+@20 20+@20 55@12..90 55@12..90", hearing{combine: "largest"}, 5000, ruling.Exact},
+		"no site that is down could make it pay":    {"31@20 31@12..90 ?", hearing{}, 0, ruling.Exact},
+		"one could, beside a dated site that pays":  {"49@20 47@..90 47@..90 47@..90 ?", hearing{}, 0, ruling.Waits},
+		"undated sites end no closure that goes on": {"20+@20 20+@20 31@..90 31@..90 31@..90", hearing{}, 0, ruling.AcrossThreshold},
+		"a denial stands on the sites that made it": {"31@12..70 20+@20 31@0..90", hearing{old: "31@12..70"}, 0, ruling.Exact},
+		"a site that is down may give the day":      {"55@20 55@..90 55@..90 ?", hearing{}, 0, ruling.Waits},
+		"follow-ups overturn nothing":               {"55@..90 55@..90 -", hearing{old: "55@20"}, 5000, ruling.Exact},
+		"nor does a month across the purchase":      {"55@0..90 55@0..90", hearing{old: "55@20"}, 5000, ruling.Exact},
+		"nor a page that was changed since":         {"55@12..110 55@12..110", hearing{old: "55@12..90", policy: "bought and ended"}, 5000, ruling.Exact},
+		"an undated correction denies nothing":      {"31@..90 31@..90", hearing{old: "55@20"}, 0, ruling.AcrossThreshold},
+		"and pays nothing":                          {"55@..90 55@..90", hearing{old: "31@20"}, 0, ruling.AcrossThreshold},
+		"a correction by its month pays":            {"55@12..90 55@12..90", hearing{old: "31@20"}, 5000, ruling.Exact},
+		"undated sites outvote no correction":       {"31@20 31@20 55@..90 55@..90 55@..90", hearing{old: "55@20"}, 0, ruling.AcrossThreshold},
+		"they keep no answer that is refuted":       {"55@..90 55@..90", hearing{old: "55@20", refuted: true}, 0, ruling.Conflict},
 	} {
 		if c.words = strings.Fields(c.sites); c.policy == "" {
 			c.policy = "bought"
