@@ -157,7 +157,7 @@ func (b *Books) askOne(s *shift, sweep *Sweep, c *Contract, row []byte) *Refusal
 	switch refusal := b.open(s, c, ask); {
 	case refusal == nil:
 		sweep.Asked++
-	case refusal.Code == Invalid, refusal == ownerAhead:
+	case refusal.Code == Invalid, refusal == ownerAhead, refusal == ledgerFull, refusal == ledgerBusy:
 		sweep.Skipped++
 	default:
 		return refusal

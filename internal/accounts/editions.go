@@ -9,11 +9,10 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/rules/payout"
 )
 
 // A policy's template and history are always those of its newest edition. Each move keeps the edition that it
-// ended, and a question is asked, heard and settled under one edition. All share the state, the limits and the paid incidents.
+// ended, and a question is asked, heard and settled under one edition. All share the state, the limits and the ledger.
 
 // EditionArg names the edition that a question is asked under, from 1. It stands among the args, and so is signed.
 const EditionArg = "@edition"
@@ -120,39 +119,14 @@ func (s Span) within(e record.Edition) Span {
 	return s
 }
 
-// keptBy returns the edition, by the moves before it, that a keep has left an incident to. Its later parts
-// belong there too: a question's own edition has no cover for their first, and so not its terms.
-func (b *Books) keptBy(ask *Ask, in contract.Incident) (moves int, isKept bool) {
-	if ask.Edition.From == 0 || in.Began == 0 {
-		return 0, false
+// isAfterKeep reports whether an incident surely began after a keep ended a question's edition. With no claimant to give
+// notice to, the old edition lasts out the day only for a loss that may have begun before the move.
+func (c *Contract) isAfterKeep(ask *Ask, began int64) bool {
+	if ask.Edition.Until == 0 {
+		return false
 	}
-	beginnings, c := b.beginningsOf(ask.Contract, in), b.Peek(ask.Contract)
-	for moves = ask.Edition.Moves; moves > 0 && len(beginnings) > 0; moves-- {
-		if from := c.Edition(moves).From; from == 0 || !ask.Case.BeganBefore(beginnings[0], time.UnixMilli(from)) {
-			break
-		}
-	}
-	return moves, moves < ask.Edition.Moves
-}
-
-// elsewhere returns the note for an answer whose incident a keep has left to another edition, or "". With no claimant to give notice
-// to, the old edition lasts out the day only for a loss that may have begun before the move.
-func (b *Books) elsewhere(ask *Ask, found contract.Ruled) string {
-	in := ask.Case.Template().IncidentOf(found)
-	if _, isKept := b.keptBy(ask, in); isKept {
-		return payout.OldEdition
-	} else if ask.Edition.Until == 0 || found.Began.First == 0 || !found.Ruling.Decides() {
-		return ""
-	}
-	c := b.Peek(ask.Contract)
 	move := c.Moves[ask.Edition.Moves]
-	if move.Earlier != record.Keep || len(c.claimants()) > 0 {
-		return ""
-	}
-	if first := append(b.beginningsOf(c.ID, in), found.Began.First)[0]; ask.Case.BeganBefore(first, time.UnixMilli(move.From)) {
-		return ""
-	}
-	return payout.NewEdition
+	return move.Earlier == record.Keep && len(c.claimants()) == 0 && !ask.Case.BeganBefore(began, time.UnixMilli(move.From))
 }
 
 // withEdition returns args that name an edition, from 1.

@@ -103,7 +103,7 @@ func (b *Books) loadPolicy(p *stream.Policy) error {
 		return err
 	}
 	c.loadPeriods(template.parsed, b.Now.Unix)
-	b.loadEvents(c, p)
+	b.loadResults(c, p)
 	if n := len(p.Results); n > 0 && template.parsed.Sole() {
 		last := p.Results[n-1]
 		b.noteProvisional(c.ID, provisional{Ruling: contract.Ruling{Award: last.Award, Terms: last.Revision, Note: last.Note}, Args: last.Args, Answer: last.Answer})

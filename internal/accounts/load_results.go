@@ -1,8 +1,6 @@
 package accounts
 
 import (
-	"cmp"
-	"slices"
 	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -10,109 +8,72 @@ import (
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
-// A trace is a carried incident, with the results that were settled as part of it. No result names its incident, so they are matched again, in order.
-type trace struct {
-	stream.Incident
-	results []stream.Result
-	arrears int64 // that were its own, paid or not
-	unsure  bool  // some of those results may be another's, or some arrears its own
+// A replayed is a final result of earlier rules.
+type replayed struct {
+	Ask   *Ask // with its Case, and when it was Seen
+	Found contract.Ruled
 }
 
-func (t *trace) highest() (award int64) {
-	for _, r := range t.results {
-		award = max(award, r.Award)
+// replay fills the ledger of a policy that an upgrade carries, from its final results in their order. Each revision must have
+// its limit, and the money that was paid under it. It returns what the policy now owes in all, and what it has paid. The caller stores it.
+func (b *Books) replay(c *Contract, results []replayed) (owed, paid int64) {
+	l := b.ledgerOf(c)
+	for _, r := range results {
+		f, _, _ := b.lossOn(c, r.Ask, r.Found) // Terms that fail count for nothing.
+		l.Claim(f)
 	}
-	return award
+	byRevision := make([]int64, len(c.History))
+	for i, r := range c.History {
+		byRevision[i] = r.Paid
+	}
+	if !b.paysByThePiece(c) { // Such a ledger counts the awards that settle.pay has been given, and not the money.
+		l.Carry(byRevision, b.Now.Unix/1000)
+	}
+	if l.Longest > 0 || l.Paid > 0 {
+		b.keepLedger(c, l)
+	}
+	return l.Owed, l.Paid
 }
 
-func (t *trace) shortfall() int64 {
-	short := t.Award
-	for _, r := range t.results {
-		short -= r.Paid
-	}
-	return short
-}
-
-func (b *Books) traceIncidents(p *stream.Policy) []*trace {
-	traces := make([]*trace, len(p.Incidents))
-	for i, in := range p.Incidents {
-		traces[i] = &trace{Incident: in}
-	}
-	arrears := p.Arrears
-	for _, r := range p.Results {
-		if strings.Contains(r.Note, "paid_arrears") { // It does not say how much was its own.
-			arrears, r.Paid = plus(arrears, r.Paid), 0
+// loadResults gives a policy what it has been awarded.
+func (b *Books) loadResults(c *Contract, p *stream.Policy) {
+	template := b.Template(c.Template).parsed
+	if template.Sole() && len(p.Incidents) > 0 {
+		c.Had = &payout.Tally{Awarded: p.Incidents[0].Award}
+		for _, r := range c.History {
+			c.Had.Paid = plus(c.Had.Paid, r.Paid)
 		}
-		if r.Award == 0 {
-			continue
-		}
-		among := incidentsOf(b.Template(r.Template).parsed, r, traces)
-		for _, t := range among {
-			t.results, t.unsure = append(t.results, r), t.unsure || len(among) > 1 || r.Revision < 0 || r.Revision >= len(p.History)
+		c.Had.Owed = c.Had.Paid
+		for _, w := range p.Incidents[0].Withheld {
+			c.Had.Owed = plus(c.Had.Owed, w.Sum)
 		}
 	}
-	shareOut(arrears, traces)
-	return traces
-}
-
-// shareOut gives a policy's arrears to the incident that was paid short. Rules 2 kept one sum, so of several nobody can tell whose it was.
-func shareOut(arrears int64, traces []*trace) {
-	if arrears == 0 {
+	if !template.PaysByIncident() {
 		return
 	}
-	short := those(traces, func(t *trace) bool { return t.unsure || t.shortfall() > 0 })
-	for _, t := range short {
-		t.arrears, t.unsure = min(arrears, t.shortfall()), t.unsure || len(short) > 1
-	}
-}
-
-func those(traces []*trace, wanted func(*trace) bool) []*trace {
-	return slices.DeleteFunc(slices.Clone(traces), func(t *trace) bool { return !wanted(t) })
-}
-
-// incidentsOf returns those that a result may have been settled as part of, given the results before it.
-func incidentsOf(template *contract.Template, r stream.Result, traces []*trace) []*trace {
-	answer, err := template.ParseResult(r.Answer)
-	if err != nil || len(traces) <= 1 {
-		return traces
-	}
-	span := template.Span(answer)
-	in := template.IncidentAt(span.First)
-	byAnchor := func(t *trace, at int64) int { return cmp.Compare(t.Anchor, at) }
-	from, _ := slices.BinarySearchFunc(traces, span.First-in.Reach()-in.Tolerance, byAnchor)
-	to, _ := slices.BinarySearchFunc(traces, span.Last+in.Reach()+in.Tolerance+1, byAnchor)
-	around := traces[from:to]
-	meets := func(first, last, slack int64) bool { return first-slack <= span.Last && span.First <= last+slack }
-	begun := those(around, func(t *trace) bool { return (t.results == nil || t.unsure) && meets(t.Anchor, t.Anchor, in.Tolerance) })
-	joined := those(around, func(t *trace) bool {
-		return t.results != nil && t.Award >= r.Award && meets(t.First, t.Last, 2*in.Tolerance)
-	})
-	switch {
-	case len(joined) > 0 && strings.Contains(r.Note, payout.Difference):
-		return chosen(joined, begun, span, in.Within)
-	case len(begun) > 0:
-		return begun
-	case len(around) > 0: // An offered edition's beginning leaves no mark on an incident.
-		return around
-	}
-	return traces
-}
-
-// chosen returns the incident that a later result joined: the one that had had the most, or under rules 1 the nearest.
-// Past that one's hours, it may instead have joined another, or have begun its own.
-func chosen(joined, begun []*trace, span contract.Span, within int64) []*trace {
-	distance := func(t *trace) int64 { return max(span.Last-t.Anchor, t.Anchor-span.First) }
-	best := slices.MaxFunc(joined, func(a, b *trace) int {
-		if a.Loose {
-			return cmp.Compare(distance(b), distance(a))
+	var results []replayed
+	for _, r := range p.Results {
+		if one, ok := b.replayedOf(c, r); ok {
+			results = append(results, one)
 		}
-		return cmp.Compare(a.highest(), b.highest())
-	})
-	if distance(best) <= within && !slices.ContainsFunc(joined, func(t *trace) bool { return t.unsure }) {
-		return []*trace{best}
 	}
-	if own := those(begun, func(t *trace) bool { return t.results == nil && distance(t) == 0 }); len(own) > 0 && distance(best) > within {
-		return own
+	b.replay(c, results)
+}
+
+// replayedOf takes a result to have been asked under the latest edition that has its template.
+func (b *Books) replayedOf(c *Contract, r stream.Result) (_ replayed, ok bool) {
+	moves := len(c.Moves)
+	for moves > 0 && c.Under(c.Edition(moves)).Template != r.Template {
+		moves--
 	}
-	return append(joined, those(begun, func(t *trace) bool { return !slices.Contains(joined, t) })...)
+	template := b.Template(r.Template).parsed
+	ask := &Ask{Contract: c.ID, Unix: b.Now.Unix, Version: len(c.History), Edition: c.Edition(moves)}
+	ask.Args = r.Args
+	answer, err := template.ParseResult(r.Answer)
+	if err != nil || r.Revision < 0 || r.Revision >= len(c.History) || strings.Contains(r.Note, payout.NewEdition) {
+		return replayed{}, false
+	}
+	ask.Case, err = c.Case(template, ask)
+	found := contract.Ruled{Answer: answer, Shown: answer, Began: template.Span(answer), Ruling: contract.Ruling{Award: r.Award, Terms: r.Revision}}
+	return replayed{Ask: ask, Found: found}, err == nil
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/shelving"
 )
@@ -234,14 +235,19 @@ func (b *Books) claimEnded(ask *Ask, how ending) {
 }
 
 // fulfil ends a plain claim that has been awarded all that it was opened for, which leaves nothing to review. It reports whether this was one.
-func (b *Books) fulfil(ask *Ask, e *event, award int64) bool {
+func (b *Books) fulfil(ask *Ask, began contract.Span, award int64) bool {
 	c, m := b.claimant(ask)
-	if m == nil || !m.Plain || award < m.Award || !e.includes(ask.Case.Template().IncidentAt(m.Began)) {
+	if m == nil || !m.Plain || award < m.Award || !m.isNear(ask.Case.Template(), began.First) {
 		return false
 	}
 	m.rest(answered, b.Now.Unix, c.Watch.Every)
 	b.put(c.memberKey(), m)
 	return true
+}
+
+// isNear reports whether something began within the hours of what the member's claim was opened for.
+func (m *member) isNear(template *contract.Template, began int64) bool {
+	return !template.PaysByIncident() || max(began-m.Began, m.Began-began) <= template.IncidentAt(began).Within
 }
 
 // rest follows the end of a claim, whose hearing may have found less than the watch did. Then another is opened, but only once a sure

@@ -326,8 +326,7 @@ func (c *Contract) hasOlderEditions() bool {
 func (c *Contract) setLimits(template *contract.Template) (failure error) {
 	for i := range c.History {
 		if r := &c.History[i]; r.Kind != record.Cancel {
-			limit, err := c.termsOf(template, i).Limit()
-			r.Limit, failure = limit, cmp.Or(failure, err)
+			failure = cmp.Or(failure, r.setLimit(c.termsOf(template, i)))
 		}
 	}
 	return failure

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -73,7 +72,6 @@ func TestTrueOffersAndDaysNeverPayTooMuch(t *testing.T) {
 }
 
 func TestALossThatIsDatedBetterNoLongerCutsTheNext(t *testing.T) {
-	known.Bug(t, "DEBT8", "it paid 5000")
 	first := 242 - dawn.Hour()
 	day, exact, next := telling{1, first, 40, true}, telling{1, first, 40, false}, telling{1, first + 97, 50, false}
 	tell(t, "", day, exact, next, day, exact, next).wantPaid(9000)
@@ -104,7 +102,6 @@ func TestAnOfferThatIsLentCountsOnlyWithinTheBorrowersHours(t *testing.T) {
 }
 
 func TestALossThatAnOfferCoveredIsPaidOnceAnEarlierOneHasTakenThatOver(t *testing.T) {
-	known.Bug(t, "LEFT3", "it paid 800")
 	midnight := 240 - dawn.Hour() + 1
 	tell(t, "", telling{2, midnight + 12, 8, true}, telling{2, midnight + 40, 8, false}, telling{1, midnight - 60, 8, false}).wantPaid(1600)
 }

@@ -64,11 +64,12 @@ func (b *Books) stranded(c *Contract, moves int) (_ record.Edition, found bool) 
 }
 
 // checkDenies keeps an offer from denying a loss that its claimant cannot take to the edition before. Rules 3 took such an offer from the payer alone.
-func (b *Books) checkDenies(c *Contract, ask *Ask, p *placement) error {
-	if p.ruling.Award > 0 || p.incident.Began == 0 {
+func (b *Books) checkDenies(c *Contract, cl *claim) error {
+	began := cl.Case.Template().IncidentOf(cl.found).Began
+	if cl.ruling.Award > 0 || began == 0 {
 		return nil
 	}
-	if e, found := b.stranded(c, ask.Edition.Moves-1); found && ask.Case.BeganBefore(p.incident.Began, time.UnixMilli(e.Until)) {
+	if e, found := b.stranded(c, cl.Edition.Moves-1); found && cl.Case.BeganBefore(began, time.UnixMilli(e.Until)) {
 		return errOnlyOffered
 	}
 	return nil

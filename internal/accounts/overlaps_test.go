@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -33,7 +32,7 @@ func TestALossThatBorrowsTermsMovesNoOtherIncidentsCharge(t *testing.T) {
 	p := life{Limit: 2000, Until: 120, Steps: []step{
 		{At: 10, Do: "renew", Until: 2000}, loss(100, 4), loss(150, 10), loss(200, 20), payerClaims(201, 100), payerClaims(202, 200), payerClaims(203, 150),
 	}}.play(t, manner{})
-	if left, _ := p.books.Peek("p").CoverLeft(1); left != 0 {
+	if left, _ := p.books.CoverLeft(p.books.Peek("p"), 1); left != 0 {
 		t.Error(p.tell(true, "the renewal has %d left", left))
 	}
 }
@@ -186,6 +185,5 @@ func TestAHoldersKeyByFilterDropsNoProposalOfTerms(t *testing.T) {
 }
 
 func TestClaimingTheMiddleOfThreeLossesFirstJoinsNoIncidents(t *testing.T) {
-	known.Bug(t, "CASH12", "it paid 800")
 	life{Steps: []step{loss(130, 8), loss(190, 8), loss(250, 8), payerClaims(310, 190)}}.play(t, diligently).wantPaid(1600)
 }

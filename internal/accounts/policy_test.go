@@ -255,7 +255,7 @@ func TestWhatIsSettledInDoubtIsWhatIsOwed(t *testing.T) {
 			found.Began.Last += int64(later.Seconds())
 			got := must(s.books.Settle(ask, found))
 			s.books.Ended(ask)
-			if got.InDoubt {
+			if got.Note == accounts.NoteInDoubt && got.Paid == 0 {
 				inDoubt++
 				continue
 			}

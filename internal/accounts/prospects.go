@@ -28,7 +28,7 @@ type prospect struct {
 // prospectOf rules on a policy only if it must. One that has had no award is due just what its class is worth.
 func (b *Books) prospectOf(p *pass, a *appraisal) prospect {
 	switch c := a.policy; {
-	case c.Watch.Class == p.class && !c.hasEvents():
+	case c.Watch.Class == p.class && !c.hasAwards():
 		return prospect{incident: p.plain.incident, award: p.plain.award, due: p.plain.award > 0, plain: true}
 	case a.found != nil:
 		return *a.found
@@ -36,8 +36,6 @@ func (b *Books) prospectOf(p *pass, a *appraisal) prospect {
 		return b.worth(c, p.finding, nil)
 	}
 }
-
-func (c *Contract) hasEvents() bool { return c.mayHaveEventsFrom(math.MinInt64) }
 
 // worth tries a claim on a policy, and changes nothing that is stored of it. The claim would be asked under any edition that may have kept its incident too.
 func (b *Books) worth(c watched, f *finding, draft *contract.Draft) prospect {
@@ -119,23 +117,24 @@ func (b *Books) worthUnder(c *Contract, f *finding, ask *Ask) (p prospect, isKno
 		votes = unanimous(asCase, answer)
 	}
 	found, work := votes.rule(asCase)
-	ruling := b.expected(c.ID, asCase, found)
+	ask.Contract, ask.Edition, ask.Case = c.ID, b.Peek(c.ID).Edition(len(c.Moves)), asCase
+	ruling := b.Rule(ask, found)
 	p.incident, p.award, p.work, p.changes = template.parsed.IncidentOf(found), ruling.Award, p.work+work, asCase.NextChange(answer)
 	p.began = found.Began.First
 	p.plain = found.Earlier == nil && len(c.History) == 1 && p.changes.IsZero() && !p.incident.Sole && !template.parsed.Spans()
 	if p.plain && p.award == 0 {
 		return p, true
 	}
-	if p.incident.Sole && c.hasEvents() && b.eventOf(c.ID, p.incident, ruling.Terms).Award > 0 {
+	if p.incident.Sole && c.hasAwards() {
 		refined := b.refined(c, asCase, ruling, found.Shown)
 		return prospect{incident: p.incident, award: p.award, due: refined > 0 && p.award > refined, work: p.work}, true
 	}
-	p.due = ruling.Award > 0 && b.elsewhere(&Ask{Contract: c.ID, Edition: c.edition, Case: asCase}, found) == ""
-	if p.due && c.hasEvents() {
-		claim := placement{asCase: asCase, answer: found.Shown, incident: p.incident}
-		hasHadIt := func(e event) bool { return ruling.Award <= b.Peek(c.ID).toBeat(&claim, e, ruling) }
-		p.due = !slices.ContainsFunc(b.eventsFor(c.ID, p.incident, ruling.Terms, nil), hasHadIt) // See [Contract.join].
-		p.work += claim.work
+	p.due = ruling.Award > 0 && (p.began == 0 || !b.Peek(c.ID).isAfterKeep(ask, p.began))
+	if ruling.Award > 0 && !p.incident.Sole && (c.hasAwards() || !p.plain) {
+		l := b.ledgerOf(c)
+		loss, work, _ := b.lossOf(ask, found) // Terms that fail add nothing.
+		p.due = len(l.Lacks(loss)) > 0
+		p.work += work + ledgerWork(l)
 	}
 	if p.incident.Sole && !p.due {
 		p.due = new(c.copy()).changesState(asCase, ruling, asCase.Resolve(found.Shown))
@@ -156,11 +155,10 @@ func (b *Books) worthUnder(c *Contract, f *finding, ask *Ask) (p prospect, isKno
 
 // lookBehind adds to a prospect what its finding may hide, beyond what the policy has had and what it is to be taken to have had.
 func (b *Books) lookBehind(c *Contract, asCase *contract.Case, answer contract.Answer, had []contract.Awarded, p *prospect) {
-	claim := &placement{asCase: asCase, answer: answer, incident: p.incident}
 	if p.incident.Began != 0 {
-		had, p.work = append(had, b.awardedAround(c, claim)...), p.work+2*shelfWork
+		had, p.work = append(had, b.awardedAround(c, p.incident)...), p.work+2*shelfWork
 	}
 	hidden := asCase.Behind(answer, had)
-	p.work += hidden.Work + claim.work
+	p.work += hidden.Work
 	p.addBehind(hidden.Args, hidden.Latest.Unix(), hidden.Next)
 }

@@ -24,7 +24,7 @@ func (b *Books) noteProvisional(policy string, award provisional) {
 
 // refined returns a policy's provisional award if an answer gives the figure for it, under the same params, and otherwise 0.
 func (b *Books) refined(c *Contract, asCase *contract.Case, ruling contract.Ruling, answer contract.Answer) int64 {
-	if !c.hasEvents() || !ruling.Decides() {
+	if !c.hasAwards() || !ruling.Decides() {
 		return 0
 	}
 	first := shelving.Decode[provisional](b.host.Shelf.Get(provisionalSection.key(c.ID)))
@@ -34,23 +34,24 @@ func (b *Books) refined(c *Contract, asCase *contract.Case, ruling contract.Ruli
 	return first.Ruling.Award
 }
 
-// settleOrRefine is [Contract.settle] for a policy that may have a provisional award, or be given one that an upgrade has carried.
-func (b *Books) settleOrRefine(c *Contract, ask *Ask, p *placement) (s Settlement, changed bool, err error) {
-	if !ask.Case.Template().Sole() {
-		return c.settle(ask, p, b.Now.Unix)
+// payOrRefine is [Contract.pay] for a policy that may have a provisional award, or be given one that an upgrade has carried.
+func (b *Books) payOrRefine(c *Contract, cl *claim) (s Settlement, changed bool, err error) {
+	if !cl.Case.Template().Sole() || cl.basis.Note != "" {
+		return c.pay(cl, b.Now.Unix)
 	}
-	refined := b.refined(c, ask.Case, p.ruling, p.answer)
-	if refined > 0 && p.ruling.Award > refined {
-		p.afresh, err = ask.Case.Terms(p.ruling.Terms).InitialState()
+	refined := b.refined(c, cl.Case, cl.ruling, cl.found.Shown)
+	if refined > 0 && cl.ruling.Award > refined {
+		cl.basis.Replaces = true
+		cl.basis.State, err = cl.Case.Terms(cl.ruling.Terms).InitialState()
 	}
 	if err == nil {
-		s, changed, err = c.settle(ask, p, b.Now.Unix)
+		s, changed, err = c.pay(cl, b.Now.Unix)
 	}
 	if err == nil && refined > 0 {
 		b.host.Shelf.Delete(provisionalSection.key(c.ID))
 	}
 	if err == nil && (refined > 0 || s.Due > 0) {
-		b.noteProvisional(c.ID, provisional{Ruling: p.ruling, Args: ask.Args, Answer: p.answer.JSON()})
+		b.noteProvisional(c.ID, provisional{Ruling: cl.ruling, Args: cl.Args, Answer: cl.found.Shown.JSON()})
 	}
 	return s, changed, err
 }

@@ -24,7 +24,7 @@ type recent struct {
 	shortcut shortcut            // and nor is this.
 }
 
-// Invariant: between the books' methods, a decoded contract is what the shelf has, but for the Positions and Questions of a recent one.
+// Invariant: between the books' methods, a decoded contract is what the shelf has, but for the Positions, Questions and OwnerOpen of a recent one.
 type decoded struct {
 	bytes    int    // on the shelf; 0 if it has only its id and counters, as after a restore
 	isRecent bool   // and not just fetched
@@ -40,6 +40,7 @@ type tally struct {
 	_                    struct{} `cbor:",toarray"`
 	ID                   string
 	Positions, Questions uint64
+	OwnerOpen            int
 	Asked                uint64
 	Counted              bool
 }
@@ -142,7 +143,7 @@ func (b *Books) forget(d *decoded) {
 }
 
 // count adds to a contract's counters, and returns it as borrowed.
-func (b *Books) count(id string, positions, questions uint64) *Contract {
+func (b *Books) count(id string, positions, questions uint64, ownerOpen int) *Contract {
 	d := b.recent.find(id)
 	if d == nil || d.bytes == 0 {
 		c, bytes := b.borrow(id)
@@ -153,6 +154,7 @@ func (b *Books) count(id string, positions, questions uint64) *Contract {
 		}
 	}
 	d.Positions, d.Questions, d.asked = d.Positions+positions, d.Questions+questions, d.asked+questions
+	d.OwnerOpen = max(d.OwnerOpen+ownerOpen, 0) // An upgrade carries questions that were never counted.
 	d.counted = true
 	return &d.Contract
 }
@@ -161,7 +163,7 @@ func (r *recent) tallies() []tally {
 	tallies := make([]tally, 0, len(r.byID))
 	for _, d := range r.queue {
 		if d.isRecent {
-			tallies = append(tallies, tally{ID: d.ID, Positions: d.Positions, Questions: d.Questions, Asked: d.asked, Counted: d.counted})
+			tallies = append(tallies, tally{ID: d.ID, Positions: d.Positions, Questions: d.Questions, OwnerOpen: d.OwnerOpen, Asked: d.asked, Counted: d.counted})
 		}
 	}
 	return tallies
@@ -174,7 +176,7 @@ func (r *recent) restore(snapshot []byte, contracts int) (rest []byte, err error
 		if err != nil {
 			return nil, err
 		}
-		r.enqueue(&decoded{asked: t.Asked, counted: t.Counted, Contract: Contract{ID: t.ID, Positions: t.Positions, Questions: t.Questions}})
+		r.enqueue(&decoded{asked: t.Asked, counted: t.Counted, Contract: Contract{ID: t.ID, Positions: t.Positions, Questions: t.Questions, OwnerOpen: t.OwnerOpen}})
 	}
 	return snapshot, nil
 }

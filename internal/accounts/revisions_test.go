@@ -151,7 +151,7 @@ func TestNoCoverIsLeftOnceItHasEnded(t *testing.T) {
 	s := newStage(t)
 	s.create("p", `"params":{"place":"kessa","cover":500},"cover":{"ends":"+1d"}`)
 	for _, want := range []int64{500, 0} {
-		if left, _ := s.books.ShownCoverLeft(s.books.Contract("p"), 0); left != want {
+		if left, _ := s.books.CoverLeft(s.books.Contract("p"), 0); left != want {
 			t.Errorf("%d is left, want %d", left, want)
 		}
 		s.pass(2 * day)

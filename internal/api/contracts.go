@@ -167,7 +167,7 @@ func showContract(h *hall.Hall, c *accounts.Contract) *client.Contract {
 		ID: c.ID, Template: c.Template, Owner: c.Owner, Params: c.Params(current), State: h.Books().ShownState(c, current),
 		Askers: c.Askers, Appellants: c.Appellants, Positions: c.Positions, Docket: []string{},
 	}
-	if left, limited := h.Books().ShownCoverLeft(c, current); limited {
+	if left, limited := h.Books().CoverLeft(c, current); limited {
 		shown.CoverLeft = &left
 	}
 	showLife(shown, h.Books(), c)

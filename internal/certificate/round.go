@@ -35,6 +35,7 @@ type Round struct {
 	// Rulings are set if it could be a later part of an incident that began under earlier terms: one for each of
 	// those, oldest first, and then its own. Which of them is its Ruling depends on the answers ahead of it.
 	Rulings []contract.Ruling
+	Each    []contract.Ruling // see [contract.Ruled.Each]. With these it has Rulings too, and its Ruling may be one of these
 }
 
 // NewRound returns one whose hearing is over. It has found nothing yet.
@@ -59,8 +60,8 @@ func (r *Round) Ruled(t *contract.Template) contract.Ruled {
 // RuledAs is [Round.Ruled] for one who has the answer that its JSON was written from.
 func (r *Round) RuledAs(answer contract.Answer) contract.Ruled {
 	ruled := contract.Ruled{Answer: answer, Shown: answer, Ruling: r.Ruling, Began: r.Began}
-	if own := len(r.Rulings) - 1; own > 0 {
-		ruled.Earlier, ruled.Ruling = r.Rulings[:own], r.Rulings[own]
+	if own := len(r.Rulings) - 1; own >= 0 {
+		ruled.Earlier, ruled.Ruling, ruled.Each = append(ruled.Earlier, r.Rulings[:own]...), r.Rulings[own], r.Each
 	}
 	return ruled
 }

@@ -1,16 +1,17 @@
 package contract
 
 import (
+	"slices"
 	"time"
 )
 
-// An incident is judged by the terms in force when it began, and its parts may begin days apart.
+// A loss is judged by the terms in force when it began. It may instead count as a later part of an earlier loss, under that one's terms.
 // Whether an answer is about a later part is known only once the answers ahead of it are final.
 // So validators must agree on what it is worth under any terms that could then apply.
 
 // WithBegun returns the same question, on a policy that is known to have incidents with these beginnings, which are
-// in order and in seconds since 1970. Later terms then have no say in a part of one, or an owner who saw it
-// coming could void the claim, with a threshold that divides honest validators or an award that fails.
+// in order and in seconds since 1970. Seats then need to agree on a later part of one only under its earlier terms, or an owner
+// who saw it coming could void the claim, with a threshold that divides honest validators or an award that fails. Its own terms are in [Ruled.Each].
 func (c *Case) WithBegun(beginnings []int64) *Case {
 	if len(beginnings) == 0 {
 		return c
@@ -46,12 +47,6 @@ func (c *Case) openingAt(began int64) time.Time {
 		}
 	}
 	return c.onClock(began)
-}
-
-// GivesTerms reports whether a ruling's terms were in force at some beginning.
-func (c *Case) GivesTerms(r Ruling, began int64) bool {
-	period, covered := c.cover.at(c.onClock(began))
-	return covered && period == r.Terms
 }
 
 // Earlier returns the rulings that an answer would get as a later part of an
@@ -94,6 +89,76 @@ func (c *Case) earlierPeriods(a Answer) (periods []int) {
 		}
 	}
 	return periods
+}
+
+// eachPeriod returns those from an answer's opening to the end of its span, unless the first lasts that long. It looks one
+// tolerance further, since the count may give a later end. Nothing counts under any of them if the opening is not covered.
+func (c *Case) eachPeriod(a Answer) []int {
+	t := c.template
+	if t.pays != oncePerIncident || c.cover.isEndless() {
+		return nil
+	}
+	a, err := t.adopt(a)
+	if err != nil || !t.dates(a) || c.afterAsking(c.start(a)) {
+		return nil
+	}
+	opening, end := c.opening(a), c.onClock(t.Span(a).Last+t.IncidentAt(0).Tolerance)
+	if first, covered := c.cover.at(opening); !covered || !c.cover[first].endsBy(end) {
+		return nil
+	}
+	periods, _ := c.cover.during(opening, end, nil)
+	return periods
+}
+
+// ruleEach returns the [Ruled.Each] of a vote that has an answer. It waits for no site, or new terms could hold the claim up.
+func (c *Case) ruleEach(vote Vote, p panel, old *Ruled, a Answer) (rulings []Ruling) {
+	for _, period := range c.eachPeriod(a) {
+		ranked := c.rank(vote, p, old, period, false)
+		r, failure := ranked.worded()
+		r.Terms = period
+		rulings = append(rulings, c.asOther(r, failure, a))
+	}
+	return rulings
+}
+
+// asOther notes a ruling under terms that need not be an answer's own.
+func (c *Case) asOther(r Ruling, failure error, a Answer) Ruling {
+	if c.cover[r.Terms].endsBy(c.start(a)) {
+		return c.asEarlier(r, failure)
+	} else if failure != nil {
+		r.Note = NotWorkedOut
+	}
+	return c.noted(r)
+}
+
+// ByVersion returns an answer's ruling under each version of the terms that awards it anything, if it began within a span.
+// Seats have not ruled under one that was made after the question. That gives what it would for the answer that is shown, but no more than they agreed on.
+func (c *Case) ByVersion(found Ruled, began Span) (rulings []Ruling) {
+	during, isWhole := c.cover.during(c.onClock(began.First), c.onClock(began.Last), nil)
+	rulings = slices.Clone(found.Earlier)
+	add := func(r Ruling) {
+		if indexOf(rulings, r.Terms) < 0 {
+			rulings = append(rulings, r)
+		}
+	}
+	if isWhole && slices.Equal(during, []int{found.Ruling.Terms}) {
+		add(found.Ruling)
+	}
+	for _, r := range found.Each {
+		add(r)
+	}
+	add(found.Ruling)
+	shown, err := c.template.adopt(found.Shown)
+	for _, period := range during {
+		if indexOf(rulings, period) < 0 && err == nil && found.Ruling.Award > 0 {
+			add(Ruling{Terms: period, Award: min(c.worthUnder(period, shown).Least, found.Ruling.Award)})
+		}
+	}
+	return slices.DeleteFunc(rulings, func(r Ruling) bool { return r.Award == 0 })
+}
+
+func indexOf(rulings []Ruling, terms int) int {
+	return slices.IndexFunc(rulings, func(r Ruling) bool { return r.Terms == terms })
 }
 
 // Clash reports whether two answers' earlier rulings differ under any terms that both have.

@@ -13,7 +13,7 @@ func (c *Case) Edges() (edges []int64) {
 	for _, p := range c.cover {
 		for _, moment := range []time.Time{p.From, p.Until} {
 			if !moment.IsZero() {
-				edges = append(edges, c.firstBeginningFrom(moment))
+				edges = append(edges, c.template.FirstBeginningFrom(c.cover[c.current].Terms, moment))
 			}
 		}
 	}
@@ -24,26 +24,39 @@ func (c *Case) Edges() (edges []int64) {
 	return slices.Compact(edges)
 }
 
-// firstBeginningFrom returns the earliest beginning that is not before a moment.
-func (c *Case) firstBeginningFrom(moment time.Time) int64 {
-	if !c.template.Zoned() {
+// FirstBeginningFrom returns the earliest beginning that is not before a moment. If the template is [Template.Zoned], the terms give the zone.
+func (t *Template) FirstBeginningFrom(terms *Terms, moment time.Time) int64 {
+	if !t.Zoned() {
 		return moment.Add(time.Second - 1).Unix()
 	}
-	date := moment.Truncate(day).Add(-day)
+	c, date := &Case{template: t, cover: Cover{{Terms: terms}}}, moment.Truncate(day).Add(-day)
 	for c.onClock(date.Unix()).Before(moment) {
 		date = date.Add(day)
 	}
 	return date.Unix()
 }
 
-// Throughout returns the ruling that an answer would get in each part of its span that has terms of its own, and the start of
-// the last, or nil if it has only one. A part that had yet to come when the incident was seen reported is none.
-func (c *Case) Throughout(found Ruled, seen time.Time) (rulings []Ruling, last int64) {
+// LastBeginningBy returns the latest beginning that is not after a moment.
+func (c *Case) LastBeginningBy(moment time.Time) int64 {
+	if !c.template.Zoned() {
+		return moment.Unix()
+	}
+	return c.template.FirstBeginningFrom(c.cover[c.current].Terms, moment.Add(1)) - int64(day/time.Second)
+}
+
+// InForceBy reports whether one version of the terms had come into force by some beginning.
+func (c *Case) InForceBy(terms int, began int64) bool {
+	return !c.BeganBefore(began, c.cover[terms].From)
+}
+
+// Throughout returns the ruling that an answer would get in each part of its span that has terms of its own,
+// or nil if it has only one. A part that had yet to come when the incident was seen reported is none.
+func (c *Case) Throughout(found Ruled, seen time.Time) (rulings []Ruling) {
 	starts := slices.DeleteFunc(c.Edges(), func(edge int64) bool {
 		return edge <= found.Began.First || edge > found.Began.Last || c.onClock(edge).After(seen)
 	})
 	if len(starts) == 0 {
-		return nil, 0
+		return nil
 	}
 	for _, start := range slices.Insert(starts, 0, found.Began.First) {
 		part := c
@@ -55,19 +68,9 @@ func (c *Case) Throughout(found Ruled, seen time.Time) (rulings []Ruling, last i
 		if err != nil {
 			ruling.Note = NotWorkedOut
 		}
-		rulings, last = append(rulings, ruling), start
+		rulings = append(rulings, ruling)
 	}
-	return rulings, last
-}
-
-// RulingFrom picks an answer's ruling as a part of an incident with some beginnings, which are in order. The first that was covered gives the terms.
-func (c *Case) RulingFrom(beginnings []int64, found Ruled) Ruling {
-	for _, began := range beginnings {
-		if period, covered := c.cover.at(c.onClock(began)); covered {
-			return found.Under(period)
-		}
-	}
-	return found.Ruling
+	return rulings
 }
 
 // BeganBefore reports whether a beginning, as [Template.Beginning] gives it, is before a moment.
@@ -75,17 +78,20 @@ func (c *Case) BeganBefore(began int64, moment time.Time) bool {
 	return c.onClock(began).Before(moment)
 }
 
-// Under returns the ruling under one version of the terms, if those are earlier ones that can apply, and otherwise its own.
+// Under returns the ruling under one version of the terms. If there is none, that awards nothing.
 func (r Ruled) Under(terms int) Ruling {
-	if i := slices.IndexFunc(r.Earlier, func(r Ruling) bool { return r.Terms == terms }); i >= 0 {
-		return r.Earlier[i]
+	for _, rulings := range [...][]Ruling{r.Earlier, r.Each, {r.Ruling}} {
+		if i := indexOf(rulings, terms); i >= 0 {
+			return rulings[i]
+		}
 	}
-	return r.Ruling
+	return Ruling{Terms: terms}
 }
 
 // Pays reports whether it would be awarded anything, under any terms that may turn out to apply.
 func (r Ruled) Pays() bool {
-	return r.Ruling.Award > 0 || slices.ContainsFunc(r.Earlier, func(r Ruling) bool { return r.Award > 0 })
+	pays := func(r Ruling) bool { return r.Award > 0 }
+	return pays(r.Ruling) || slices.ContainsFunc(r.Earlier, pays) || slices.ContainsFunc(r.Each, pays)
 }
 
 // PaysByIncident reports whether a policy pays once for each incident, and so keeps their beginnings.

@@ -12,7 +12,7 @@ import (
 // Outdated says why a template can no longer be published, or is nil. [Parse] takes all that an earlier
 // release did, so such a template can still be stored, and its policies need a move to another.
 func (t *Template) Outdated() *Error {
-	return cmp.Or(t.CheckZone(), t.CheckExact(), t.CheckSelectors(), t.checkDeductibleIsPaid())
+	return cmp.Or(t.CheckZone(), t.CheckExact(), t.CheckSelectors())
 }
 
 // MayMove checks a move to other terms. A policy keeps its state and its paid incidents, so those must mean the same afterward.
@@ -168,12 +168,4 @@ func (s *shape) least() string {
 	}
 	texts := map[kind]string{timeKind: "2000-01-01T00:00:00Z", dateKind: "2000-01-01", durationKind: "0s", zoneKind: "UTC"}
 	return strconv.Quote(cmp.Or(texts[s.kind], strings.Repeat("x", max(1, int(s.min)))))
-}
-
-// checkDeductibleIsPaid refuses the key `deductible`, which the books do not yet take off a payment.
-func (t *Template) checkDeductibleIsPaid() *Error {
-	if t.HasDeductible() && t.pay == nil {
-		return t.deductible.amount.failure("is not yet paid by", "spell it out in settle.pay")
-	}
-	return nil
 }

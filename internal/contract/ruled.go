@@ -14,7 +14,10 @@ type Ruled struct {
 	Shown   Answer   // what a result shows: the same, unless only some site's statement would earn the award
 	Ruling  Ruling   // under the terms of its own beginning
 	Earlier []Ruling // as a later part of an incident that began under earlier terms, oldest first
-	Began   Span
+	// Each has one for every version of the terms from those of Ruling on, if that is not the only one which may count: it is a
+	// later part whose own terms differ, or its span reaches past their end. Seats need not agree on these.
+	Each  []Ruling
+	Began Span
 }
 
 // RuleVote rules on a vote. old is what stands, in an appeal against an answer that a sure count has seen. If it is not
@@ -51,6 +54,7 @@ func (c *Case) RuleVote(vote Vote, old *Ruled, patient bool) (Ruled, error) {
 		}
 		found.Earlier = append(found.Earlier, c.asEarlier(earlier.worded()))
 	}
+	found.Each = c.ruleEach(vote, p, old, found.Answer)
 	if period, covered := c.cover.at(c.opening(found.Answer)); covered && r.Least > 0 {
 		r.worth.period = period
 	}
@@ -72,7 +76,7 @@ func (c *Case) IsReport(r Ruled) bool {
 		return false
 	}
 	undecided := slices.ContainsFunc([]string{AcrossThreshold, NotWorkedOut, BeganAfterAsked, NotYet}, r.Ruling.Notes)
-	return !undecided || slices.ContainsFunc(r.Earlier, func(r Ruling) bool { return r.Award > 0 })
+	return !undecided || r.Pays()
 }
 
 // withoutLater returns a vote without its statements on an incident that clearly came after the question. They say nothing of a report's.

@@ -19,17 +19,24 @@ func (t *Template) PayReadsState() bool { return t.pay.reads("state", "") }
 // Pay returns what a final answer is paid. One that is inconclusive, not covered or too vague is paid nothing.
 func (c *Case) Pay(basis payout.Basis, ruling Ruling, a Answer) (payout.Payment, error) {
 	reading, err := c.readingOf(ruling, a)
-	if err != nil || reading == nil {
+	if err != nil {
 		return payout.Payment{}, err
 	}
 	return c.payOn(basis, ruling, reading)
 }
 
 func (c *Case) payOn(basis payout.Basis, ruling Ruling, reading *object) (payout.Payment, error) {
+	if reading == nil {
+		return payout.Payment{Note: basis.Note}, nil
+	}
+	return payout.Settle(ruling.Award, basis, c.payTerms(ruling, reading))
+}
+
+// payTerms leave an aggregate deductible to the ledger.
+func (c *Case) payTerms(ruling Ruling, reading *object) payout.Terms {
 	t := c.template
-	deducts := t.payAsDeductible() != nil
-	return payout.Settle(ruling.Award, basis, payout.Terms{Once: t.Sole(), Stateful: t.PayReadsState(), Deducts: deducts, Pay: func(state []byte, due int64) (_ int64, err error) {
-		if t.pay == nil {
+	return payout.Terms{Rations: t.RationsByState(), Pay: func(state []byte, due int64) (_ int64, err error) {
+		if t.pay == nil || t.HasDeductible() {
 			return due, nil
 		}
 		s := c.scopeOf(ruling.Terms, reading)
@@ -41,13 +48,29 @@ func (c *Case) payOn(basis payout.Basis, ruling Ruling, reading *object) (payout
 			return 0, err
 		}
 		return t.pay.evalInt(s)
-	}})
+	}}
 }
 
-// SettleOn is [Case.Pay], and then [Case.StateAfter] on the basis's state.
+// Worth returns what a ledger counts of a ruling's award: the policy's share of it, or what a settle.pay that reads no state leaves.
+func (c *Case) Worth(ruling Ruling, a Answer) (int64, error) {
+	if c.template.HasDeductible() {
+		deductible, err := c.Terms(ruling.Terms).Deductible()
+		return deductible.Share(ruling.Award), err
+	} else if c.template.pay == nil || c.template.PayReadsState() {
+		return ruling.Award, nil
+	}
+	reading, err := c.readingOf(ruling, a)
+	if err != nil || reading == nil {
+		return 0, err
+	}
+	return c.payTerms(ruling, reading).Worth(nil, ruling.Award)
+}
+
+// SettleOn is [Case.Pay], and also returns the state that the payment leaves. That is worked out under the period's
+// newest terms, unless they fail: then under the incident's own, or an amendment could void what was due.
 func (c *Case) SettleOn(basis payout.Basis, ruling Ruling, a Answer, newest *Terms) (p payout.Payment, state []byte, _ error) {
 	reading, err := c.readingOf(ruling, a)
-	if err == nil && reading != nil {
+	if err == nil {
 		p, err = c.payOn(basis, ruling, reading)
 	}
 	if err != nil || reading == nil || p.IsIdle() {
@@ -56,16 +79,6 @@ func (c *Case) SettleOn(basis payout.Basis, ruling Ruling, a Answer, newest *Ter
 	}
 	state, err = c.stateOn(basis.State, p, ruling, reading, newest)
 	return p, state, err
-}
-
-// StateAfter returns the state that a payment leaves. That is worked out under the period's
-// newest terms, unless they fail: then under the incident's own, or an amendment could void what was due.
-func (c *Case) StateAfter(before []byte, p payout.Payment, ruling Ruling, a Answer, newest *Terms) ([]byte, error) {
-	reading, err := c.readingOf(ruling, a)
-	if err != nil || reading == nil {
-		return before, err
-	}
-	return c.stateOn(before, p, ruling, reading, newest)
 }
 
 func (c *Case) stateOn(before []byte, p payout.Payment, ruling Ruling, reading *object, newest *Terms) (state []byte, err error) {
@@ -126,7 +139,16 @@ func (c *Case) Settle(state []byte, a Answer, due int64) (next []byte, paid int6
 		return nil, 0, err
 	}
 	ruling.Award = due
-	p, next, err := c.SettleOn(payout.Basis{State: state, Versions: []payout.Version{{Limit: limit}}}, ruling, a, terms)
+	basis := payout.Basis{State: state, Versions: []payout.Version{{Limit: limit}}}
+	if c.template.HasDeductible() && due > 0 {
+		deductible, err := terms.Deductible()
+		if err != nil {
+			return nil, 0, err
+		}
+		worth := deductible.Share(due)
+		basis.Ledger = &payout.Sums{Owed: max(worth-deductible.Share(deductible.Amount), 0), Worth: worth, Due: due}
+	}
+	p, next, err := c.SettleOn(basis, ruling, a, terms)
 	return next, p.Paid, err
 }
 

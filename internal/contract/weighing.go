@@ -195,8 +195,8 @@ func (w *weighing) standing(old *Ruled) *ruling.Ruling {
 		sums := w.awards(stands.Answer)
 		was = Ruling{Award: sums.Least, High: sums.Most}
 	}
-	if i := slices.IndexFunc(old.Earlier, func(r Ruling) bool { return r.Terms == w.period }); i >= 0 {
-		was = old.Earlier[i]
+	if indexOf(old.Earlier, w.period) >= 0 || indexOf(old.Each, w.period) >= 0 {
+		was = old.Under(w.period)
 	}
 	stands.Low, stands.High = was.Award, max(was.Award, was.High)
 	return stands

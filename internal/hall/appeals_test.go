@@ -403,7 +403,7 @@ func TestVerifyPassesRecordsThatBreakTheRules(t *testing.T) {
 	check("control", appealed, true, func(*certificate.Question) {})
 	l.pages["brief"] = closureOf(12, 0, "gale").answer
 	check("a denial that is left in doubt", l.await(l.must("payer", record.Ask, "dated-and-worded", `{"incident":"brief"}`), time.Minute), false, func(q *certificate.Question) {
-		q.Status, q.Cause, q.Reason = certificate.Undetermined, certificate.BeginningInDoubt, certificate.InDoubt
+		q.Status, q.Cause, q.Reason = certificate.Undetermined, certificate.BeginningInDoubt, "in doubt"
 	})
 	callFault := func(q *certificate.Question) {
 		r := &q.Rounds[0]

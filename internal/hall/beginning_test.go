@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
@@ -255,9 +256,14 @@ func TestNoPaymentRestsOnABeginningInDoubt(t *testing.T) {
 				}
 			}
 			q := c.end(c.ask("dated", fmt.Sprint("i", i)))
-			if (q.Reason == certificate.InDoubt) != (claim.paid == undetermined) || q.Outcome() == nil || q.Paid != max(claim.paid, 0)*q.Outcome().Ruling.Award {
+			if (isInDoubt(q)) != (claim.paid == undetermined) || q.Outcome() == nil || q.Paid != max(claim.paid, 0)*q.Outcome().Ruling.Award {
 				t.Errorf("moved %s, claim %d is %s", name, i+1, tellOf(q))
 			}
 		}
 	}
+}
+
+// isInDoubt reports whether a claim is final, and says that a better date might have brought it more.
+func isInDoubt(q *certificate.Question) bool {
+	return q.Status == certificate.Final && q.Note == accounts.NoteInDoubt
 }

@@ -208,7 +208,7 @@ func TestOneSiteOfTwoOnlyPutsABeginningInDoubt(t *testing.T) {
 	truth := closureOf(51, 94*time.Second, "gale")
 	for began, owed := range map[time.Duration]int64{86 * time.Second: 0, 99 * time.Second: 300} {
 		sites := conduct{sites: []string{truth.answer, closureOf(51, began, "gale").answer}}
-		if q := appealTwice(t, 4, truth, func(c *crowd) { c.divide(sites, sites) }); q.Paid != owed || (q.Reason == certificate.InDoubt) != (owed == 0) {
+		if q := appealTwice(t, 4, truth, func(c *crowd) { c.divide(sites, sites) }); q.Paid != owed || (isInDoubt(q)) != (owed == 0) {
 			t.Errorf("with one site saying %v, it is %s", began, tellOf(q))
 		}
 	}

@@ -105,7 +105,7 @@ func TestAnEarlyClaimIsNotPaidByTermsThatHaveEndedSince(t *testing.T) {
 			r.allAnswer(strikeOn(960, 60))
 			r.must("payer", record.Appeal, id.String(), "")
 			q := r.await(id, 5*time.Minute)
-			if q.Paid != 0 || q.Reason != certificate.InDoubt {
+			if q.Paid != 0 || !isInDoubt(q) {
 				t.Errorf("it is %s", ledgerTell(q))
 			}
 			r.wantExportable(q)

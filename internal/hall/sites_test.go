@@ -149,7 +149,7 @@ func TestOneSiteOfTwoCannotHaveAnIncidentPaidTwice(t *testing.T) {
 			n.sites = []string{began(claim.a*time.Second, "gale").answer, began(claim.b*time.Second, "gale").answer}
 			n.run(time.Minute)
 			q := n.end(n.claimOn("dated"), time.Minute)
-			if q.Paid != claim.paid || (q.Reason == certificate.InDoubt) != claim.inDoubt {
+			if q.Paid != claim.paid || (isInDoubt(q)) != claim.inDoubt {
 				t.Errorf("among %d, claim %d was paid %d: %s", validators, i, q.Paid, q.Reason)
 			}
 		}

@@ -47,7 +47,7 @@ func TestALimitThatIsPutBackWithinASpanLeavesOnlyWhatItHasLeft(t *testing.T) {
 	l.skipTo(20 * ledgerDay)
 	l.claim("p", ledgerLasted(raised+time.Minute, 60))
 	l.pages["by-day"] = lastedFromDay(raised, 60)
-	if q := l.await(l.ask("p", "by-day"), time.Minute); q.Reason != certificate.InDoubt || l.paidOn("p") != 1000 {
+	if q := l.await(l.ask("p", "by-day"), time.Minute); !isInDoubt(q) || l.paidOn("p") != 1000 {
 		t.Errorf("it has had %d, and the claim by the day is %s", l.paidOn("p"), ledgerTell(q))
 	}
 }

@@ -44,7 +44,7 @@ func TestADoubtfulDayIsNotCalledADisagreement(t *testing.T) {
 	l.skipTo(40 * ledgerDay)
 	l.claimWith("p", `{"incident":"first"}`, strikeAt(700))
 	l.allAnswer(strikeOn(772, 60))
-	if q := l.await(l.ask("p", "second"), 10*time.Minute); q.Cause != certificate.BeginningInDoubt {
+	if q := l.await(l.ask("p", "second"), 10*time.Minute); !isInDoubt(q) {
 		t.Errorf("every seat agreed, and it is %s", tellOf(q))
 	}
 }

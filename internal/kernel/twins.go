@@ -81,7 +81,7 @@ func rulingsOf(r *certificate.Round) []contract.Ruling {
 	if len(r.Rulings) == 0 {
 		return []contract.Ruling{r.Ruling}
 	}
-	return r.Rulings
+	return slices.Insert(slices.Clone(r.Rulings), len(r.Rulings)-1, r.Each...)
 }
 
 // awardUnder returns the verdict's under one version of the terms, or else under its own.

@@ -246,7 +246,7 @@ func (w *world) Place(contract string) uint64 {
 	return w.places[contract]
 }
 
-func (w *world) Rule(_ string, _ *contract.Case, found contract.Ruled) contract.Ruling {
+func (w *world) Rule(_ *certificate.Question, _ *contract.Case, found contract.Ruled) contract.Ruling {
 	return found.Ruling
 }
 

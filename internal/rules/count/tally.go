@@ -17,7 +17,7 @@ const (
 	Split                 // honest validators are on both sides
 	Hopeless              // everyone has been called, and the missing could not complete any bar
 	Unheard               // the seats lack a site that could change what is paid
-	Dating                // an answer has its bar, and the missing could narrow its beginning
+	Dating                // an answer has its bar, and the missing could narrow its beginning, or settle its award under some terms
 	Naming                // an answer has its bar, and the missing could show which articles it rests on
 )
 

@@ -72,6 +72,7 @@ type Payment struct {
 	Paid    int64
 	Owed    int64 // by the policy in all, with this claim
 	Before  int64 // what the policy had paid
+	Worth   int64 // of its greatest entry
 	Due     int64 // what the claim adds to the awards of the losses that are apart
 	IsNew   bool  // it added an entry
 	InDoubt bool  // it might have been paid more, if its own beginning and those near it were known exactly
@@ -88,7 +89,7 @@ func (l *Ledger) Claim(f Finding) Payment {
 		most = most.orMore(e.Value)
 	}
 	hoped, owed := l.mostIfExact(f), l.Owed
-	p := Payment{Before: l.Paid}
+	p := Payment{Before: l.Paid, Worth: most.Worth}
 	if entries = l.lacking(entries); len(entries) > 0 {
 		p.Due, p.IsNew = min(l.enter(entries), most.Award), true
 		l.Owed = l.owedWith(0, 0)

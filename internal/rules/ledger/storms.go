@@ -13,8 +13,8 @@ type Storm struct {
 	Entries []Entry  // in order of their ends
 }
 
-// A Shelf yields, in order, the stored storms whose Hi is some time or later.
-type Shelf func(from int64) iter.Seq[*Storm]
+// A Shelf yields, in order, the Hi of each stored storm from some time on, and a way to read that storm.
+type Shelf func(from int64) iter.Seq2[int64, func() *Storm]
 
 // storms are those of a ledger that are in memory.
 type storms struct {
@@ -40,12 +40,11 @@ func (l *Ledger) Near(lo, hi int64) (entries []Entry) {
 func (l *Ledger) stormsNear(lo, hi int64) []*Storm {
 	lo, hi = lo-l.hours, hi+l.hours
 	if l.shelf != nil {
-		for s := range l.shelf(lo) {
-			l.steps += len(s.Entries)
-			if s.Hull.Lo <= hi {
-				l.take(s)
+		for end, read := range l.shelf(lo) {
+			if l.stored[end] == nil {
+				l.take(read())
 			}
-			if s.Hull.Hi >= hi {
+			if end >= hi {
 				break
 			}
 		}
@@ -58,16 +57,13 @@ func (s *storms) firstFrom(hi int64) int {
 	return sort.Search(len(s.held), func(i int) bool { return s.held[i].Hull.Hi >= hi })
 }
 
-// take holds a storm from the shelf, unless it has been read before.
-func (s *storms) take(read *Storm) {
-	if s.stored[read.Hull.Hi] != nil {
-		return
+// take holds a storm that has been read from the shelf.
+func (l *Ledger) take(read *Storm) {
+	if l.stored == nil {
+		l.stored = map[int64]*Storm{}
 	}
-	if s.stored == nil {
-		s.stored = map[int64]*Storm{}
-	}
-	s.stored[read.Hull.Hi] = read
-	s.held = slices.Insert(s.held, s.firstFrom(read.Hull.Hi), read)
+	l.stored[read.Hull.Hi], l.steps = read, l.steps+len(read.Entries)
+	l.held = slices.Insert(l.held, l.firstFrom(read.Hull.Hi), read)
 }
 
 // replace puts a storm in the place of those that it has taken in.

@@ -9,36 +9,43 @@ import (
 var inFull = Terms{Pay: func(_ []byte, due int64) (int64, error) { return due, nil }}
 
 func after(awarded, paid int64) Basis {
-	return Basis{Had: Tally{Awarded: awarded, Owed: awarded, Paid: paid}}
+	return Basis{Had: &Tally{Awarded: awarded, Owed: awarded, Paid: paid}}
+}
+
+func owing(owed, paid, due int64) Basis {
+	return Basis{Ledger: &Sums{Owed: owed, Paid: paid, Worth: 300, Due: due}}
 }
 
 func TestWhatAnAwardIsPaid(t *testing.T) {
 	raised := []Version{{Limit: 100}, {Limit: 1000, Paid: 950}}
 	for name, c := range map[string]struct {
 		basis Basis
-		once  bool
 		want  Payment
 	}{
-		"with no limit":                     {Basis{}, false, Payment{300, 300, 300, 300, ""}},
-		"again":                             {after(300, 300), false, Payment{0, 0, 300, 0, AlreadyPaid}},
-		"after a smaller award":             {after(100, 100), false, Payment{200, 200, 300, 200, Difference}},
-		"after a sole payment":              {after(100, 100), true, Payment{Note: AlreadyPaid}},
-		"after another period's payment":    {after(0, 100), false, Payment{300, 300, 300, 200, Difference}},
-		"after another limit's payment":     {after(900, 100), false, Payment{0, 0, 300, 200, Difference}},
-		"a raise does not reach backward":   {Basis{Versions: []Version{{Limit: 100}, {Limit: 1000}}}, false, Payment{300, 300, 300, 100, ""}},
-		"nor does a cut":                    {Basis{Versions: []Version{{Limit: 1000}, {Limit: 0}}}, false, Payment{300, 300, 300, 300, ""}},
-		"a cut holds for what comes after":  {Basis{Versions: []Version{{Limit: 1000, Paid: 300}, {Limit: 200}}, Own: 1}, false, Payment{300, 300, 300, 0, ""}},
-		"a late claim fits the later limit": {Basis{Versions: raised}, false, Payment{300, 300, 300, 50, ""}},
+		"with no limit":                     {Basis{}, Payment{300, 300, 300, ""}},
+		"in doubt":                          {Basis{Note: InDoubt}, Payment{Note: InDoubt}},
+		"after a sole payment":              {after(100, 100), Payment{Note: AlreadyPaid}},
+		"after a sole award was withheld":   {after(100, 0), Payment{Paid: 100, Note: Difference}},
+		"a raise does not reach backward":   {Basis{Versions: []Version{{Limit: 100}, {Limit: 1000}}}, Payment{300, 300, 100, ""}},
+		"nor does a cut":                    {Basis{Versions: []Version{{Limit: 1000}, {Limit: 0}}}, Payment{300, 300, 300, ""}},
+		"a cut holds for what comes after":  {Basis{Versions: []Version{{Limit: 1000, Paid: 300}, {Limit: 200}}, Own: 1}, Payment{300, 300, 0, ""}},
+		"a late claim fits the later limit": {Basis{Versions: raised}, Payment{300, 300, 50, ""}},
+		"a new loss in a ledger":            {owing(800, 500, 300), Payment{Due: 300, Paid: 300}},
+		"one that meets its limit":          {owing(600, 500, 300), Payment{Due: 300, Paid: 100}},
+		"the same again":                    {owing(800, 800, 0), Payment{Note: AlreadyPaid}},
+		"after a smaller award":             {owing(300, 100, 200), Payment{Due: 200, Paid: 200, Note: Difference}},
+		"after an upgrade found more owed":  {owing(9000, 100, 0), Payment{Paid: 300, Note: Difference}},
+		"or more paid":                      {owing(300, 9000, 300), Payment{Due: 300}},
 	} {
-		if got, err := Settle(300, c.basis, Terms{Once: c.once, Pay: inFull.Pay}); got != c.want || err != nil {
+		if got, err := Settle(300, c.basis, inFull); got != c.want || err != nil {
 			t.Errorf("%s: got %+v, %v", name, got, err)
 		}
 	}
 }
 
 func TestNoTemplateCanPayMoreThanIsDue(t *testing.T) {
-	for pays, stateful := range map[int64]bool{-1: false, -2: true, 201: true, 301: false} {
-		if got, err := Settle(300, after(100, 100), Terms{Stateful: stateful, Pay: func([]byte, int64) (int64, error) { return pays, nil }}); err == nil {
+	for pays, basis := range map[int64]Basis{-1: {}, -2: owing(300, 100, 200), 201: owing(300, 100, 200), 301: {}} {
+		if got, err := Settle(300, basis, Terms{Rations: true, Pay: func([]byte, int64) (int64, error) { return pays, nil }}); err == nil {
 			t.Errorf("a pay of %d gives %+v", pays, got)
 		}
 	}
