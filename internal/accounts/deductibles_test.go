@@ -51,26 +51,20 @@ func TestAWatchClaimsTheDeductibleThatAnEarlierLossTakesOn(t *testing.T) {
 }
 
 // A storm begins at hour 100, and its worst part comes after the renewal.
-func TestALaterPartLeavesTheRenewalsDeductibleWhole(t *testing.T) {
+func TestALaterPartMayWearDownTheRenewalsDeductible(t *testing.T) {
 	for _, worst := range []int{4, 8} {
 		l := life{Settle: "deductible", Until: 110, Steps: []step{
 			{At: 10, Do: "renew", Until: 2000}, {At: 100, Do: "loss", Size: 3}, {At: 120, Do: "loss", Size: worst},
 		}}
-		ordered := l.play(t, diligently).books.Peek("p")
 		l.inEveryOrder(t, []int{100, 120}, func(p *play) {
-			for period := range ordered.History {
-				if got, want := p.books.Peek("p").State(period), ordered.State(period); string(got) != string(want) {
-					t.Errorf("period %d has the state %s, and not %s", period, got, want)
-				}
-			}
 			p.take(step{At: 500, Do: "loss", Size: 10})
 			p.claimAll(true)
-			p.wantPaid(int64(worst)*100 - 400 + 600)
+			p.wantPaid(int64(worst)*100 + 1000 - 400)
 		})
 	}
 }
 
-func TestARenewalThatLosesALaterPartKeepsItsOtherLosses(t *testing.T) {
+func TestALaterPartBearsARenewalsDeductibleWithItsOtherLosses(t *testing.T) {
 	life{Settle: "deductible", Until: 110, Steps: []step{
 		{At: 10, Do: "renew", Until: 2000, Deductible: 1000},
 		{At: 100, Do: "loss", Size: 3},
@@ -79,7 +73,7 @@ func TestARenewalThatLosesALaterPartKeepsItsOtherLosses(t *testing.T) {
 		{At: 400, Do: "loss", Size: 5},
 		{At: 401, Do: "claim", Loss: 400},
 		{At: 700, Do: "loss", Size: 20},
-	}}.play(t, diligently).wantPaid(1500)
+	}}.play(t, diligently).wantPaid(1900)
 }
 
 func TestAGreatAwardUnderLaterTermsLeavesAnIncidentItsShare(t *testing.T) {

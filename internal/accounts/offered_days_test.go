@@ -79,7 +79,7 @@ func TestALossThatIsDatedBetterNoLongerCutsTheNext(t *testing.T) {
 }
 
 // The offer is known by its day, and may be one incident with either of two losses that are surely apart.
-func TestAnOfferThatIsLentCountsOnlyWithinTheBorrowersHours(t *testing.T) {
+func TestAnOfferCountsAgainstOneOfTwoLosses(t *testing.T) {
 	midnight := 240 - dawn.Hour() + 1
 	before, after := telling{1, midnight - 60, 8, false}, telling{2, midnight + 40, 8, false}
 	offered := func(size int) telling { return telling{2, midnight + 12, size, true} }
@@ -87,11 +87,11 @@ func TestAnOfferThatIsLentCountsOnlyWithinTheBorrowersHours(t *testing.T) {
 		claims []telling
 		total  int64
 	}{
-		"the other loss is paid":         {[]telling{offered(8), before, after}, 1600},
-		"it has what was not lent":       {[]telling{offered(12), before, after}, 1600},
-		"a great offer covers both":      {[]telling{offered(50), before, after}, 5000},
-		"if it came first, it is repaid": {[]telling{offered(8), after, before, after}, 1600},
-		"a close call is not paid again": {[]telling{offered(8), before, {2, before.at + 80, 8, false}}, 800},
+		"the other loss is paid":           {[]telling{offered(8), before, after}, 1600},
+		"it has what was not lent":         {[]telling{offered(12), before, after}, 1600},
+		"a great offer covers both":        {[]telling{offered(50), before, after}, 5000},
+		"if it came first, it is repaid":   {[]telling{offered(8), after, before, after}, 1600},
+		"one that is 80 hours on is apart": {[]telling{offered(8), before, {2, before.at + 80, 8, false}}, 1600},
 	} {
 		t.Run(name, func(t *testing.T) {
 			tell(t, "", c.claims...).wantPaid(c.total)

@@ -28,13 +28,19 @@ func TestALossWithinTwoIncidentsIsPaidOnce(t *testing.T) {
 	life{Settle: "half", Steps: []step{loss(100, 4), loss(150, 8), {At: 151, Do: "amend", Limit: 400}, loss(210, 20)}}.wantToKeep(t, "repeat")
 }
 
-func TestALossThatBorrowsTermsMovesNoOtherIncidentsCharge(t *testing.T) {
+// One more loss could fill the renewal's limit in place of the third. The second then counts with the first, and adds 600.
+func TestTheCoverLeftIsWhatOneMoreLossIsPaid(t *testing.T) {
 	p := life{Limit: 2000, Until: 120, Steps: []step{
 		{At: 10, Do: "renew", Until: 2000}, loss(100, 4), loss(150, 10), loss(200, 20), payerClaims(201, 100), payerClaims(202, 200), payerClaims(203, 150),
 	}}.play(t, manner{})
-	if left, _ := p.books.CoverLeft(p.books.Peek("p"), 1); left != 0 {
+	if left, _ := p.books.CoverLeft(p.books.Peek("p"), 1); left != 600 {
 		t.Error(p.tell(true, "the renewal has %d left", left))
 	}
+	p.wantPaid(2400)
+	p.passTo(hour(500))
+	p.take(loss(500, 100))
+	p.claimOnce()
+	p.wantPaid(3000)
 }
 
 func TestAnOffersChargeGoesWithItsMoney(t *testing.T) {
@@ -50,8 +56,8 @@ func TestOneOfferedPaymentDeniesOneLossAtMost(t *testing.T) {
 		{At: 400, Do: "move", Feed: "own"}, payerClaims(401, 242), payerClaims(402, 170),
 	}}.play(t, manner{})
 	p.claimOnce()
-	p.wantPaid(4000)
-	for range 2 { // The first offer is worth 100 more than the loss that it goes with.
+	p.wantPaid(4100) // The first offer is worth 100 more than the loss that it goes with.
+	for range 2 {
 		p.take(payerClaims(403, 170))
 		p.take(payerClaims(403, 242))
 		p.claimOnce()
@@ -67,11 +73,12 @@ func TestAnOfferThatOneLossHasHadIsNotHeldAgainstTheNext(t *testing.T) {
 	p.wantPaid(1200)
 }
 
-func TestAnOfferTakesNoLossOutOfItsIncident(t *testing.T) {
-	life{Steps: []step{loss(430, 4), loss(460, 8), loss(520, 9), {At: 581, Do: "move", Feed: "own"}, payerClaims(582, 520)}}.play(t, diligently).wantPaid(1700)
+// Of three losses in a chain, the middle one cannot be paid beside either other.
+func TestAnOfferLeavesAChainOfLossesItsTotal(t *testing.T) {
+	life{Steps: []step{loss(430, 4), loss(460, 8), loss(520, 9), {At: 581, Do: "move", Feed: "own"}, payerClaims(582, 520)}}.play(t, diligently).wantPaid(1300)
 	life{Zone: "Asia/Tokyo", Steps: []step{
 		loss(190, 3), loss(220, 9), loss(280, 8), {At: 281, Do: "loss", Size: 4, Feed: "own", ByDay: true}, {At: 341, Do: "move", Feed: "own"}, payerClaims(342, 281),
-	}}.play(t, diligently).wantPaid(1700)
+	}}.play(t, diligently).wantPaid(1100)
 }
 
 func TestTheBetterEditionsShareIsPaid(t *testing.T) {
@@ -99,7 +106,7 @@ func TestSmallLaterPartsUseUpNoEarlierAward(t *testing.T) {
 }
 
 func TestAnAggregateDeductibleIsBorneOnce(t *testing.T) {
-	for first, total := range map[int]int64{0: 1601, 5: 2100} {
+	for first, total := range map[int]int64{0: 1600, 5: 2100} {
 		life{Settle: "deductible", Steps: []step{
 			loss(10, first), payerClaims(11, 10), {At: 12, Do: "amend", From: 298, Payout: 1000, Threshold: 1, Limit: 1},
 			loss(300, 20), loss(320, 1), loss(330, 2), loss(600, 1), payerClaims(601, 600), payerClaims(602, 320), payerClaims(603, 330),

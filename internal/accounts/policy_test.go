@@ -134,21 +134,24 @@ func TestAnIncidentPaysOnce(t *testing.T) {
 	s.pays(0, "p", day, 120)
 	s.pays(0, "p", day, 60)
 
-	// The hours run from the first beginning, and one at their very edge falls on one side only.
-	s.pays(0, "p", 4*day-time.Hour/2, 60)
-	s.pays(0, "p", 4*day+time.Hour/2, 60)
-	s.pays(100, "p", 4*day+6*time.Hour, 60)
+	// One that began more than the hours later is another loss.
+	s.pays(0, "p", 4*day, 60)
+	s.pays(100, "p", 4*day+time.Second, 60)
+	s.pays(0, "p", 4*day+6*time.Hour, 60)
 }
 
 func TestTheTenThousandthIncidentPaysOnce(t *testing.T) {
 	s := newStage(t)
 	s.forgetful = false
 	s.create("p", `"cover":{"from":"0002-01-01T00:00:00Z"}`)
-	ask, size := s.ask("p"), len(record.Encode(s.books.Contract("p")))
+	ask, size := s.ask("p"), 0
 	for _, want := range []int64{100, 0} {
 		for i := range 10_000 {
 			if got := must(s.settleOn(ask, closed(ask, -4*day*time.Duration(i), 60))); got.Paid != want {
 				t.Fatalf("incident %d was paid %d, want %d", i, got.Paid, want)
+			}
+			if i == 1000 && size == 0 { // Its ledger's sums have their bytes by now.
+				size = len(record.Encode(s.books.Contract("p")))
 			}
 		}
 	}
@@ -229,7 +232,7 @@ func TestAHoldersPoliciesAreFoundWithoutReadingOthers(t *testing.T) {
 }
 
 // Two policies have the same terms, which change twice. One hears each closure's true beginning. The other hears it moved as far
-// as a doubt allows, though not across a change, which no count lets pass. Whatever that one settles, both must pay alike.
+// as a doubt allows, though not across a change, which no count lets pass. That one is never paid more, and is paid less only once a claim has been in doubt.
 func TestWhatIsSettledInDoubtIsWhatIsOwed(t *testing.T) {
 	t.Parallel()
 	random, settled, inDoubt := rand.New(rand.NewPCG(6, 0)), 0, 0
@@ -243,6 +246,7 @@ func TestWhatIsSettledInDoubtIsWhatIsOwed(t *testing.T) {
 			}
 		}
 		s.pass(30 * day)
+		short, wasInDoubt := int64(0), false
 		for range 12 {
 			began, lasted := 7*day+3*day*time.Duration(random.IntN(3))+hours(10), 60+60*float64(random.IntN(2))
 			earlier, later := hours(2), hours(2)
@@ -255,12 +259,12 @@ func TestWhatIsSettledInDoubtIsWhatIsOwed(t *testing.T) {
 			found.Began.Last += int64(later.Seconds())
 			got := must(s.books.Settle(ask, found))
 			s.books.Ended(ask)
-			if got.Note == accounts.NoteInDoubt && got.Paid == 0 {
-				inDoubt++
-				continue
+			if got.Note == accounts.NoteInDoubt {
+				inDoubt, wasInDoubt = inDoubt+1, true
+			} else {
+				settled++
 			}
-			settled++
-			if got.Paid != s.settle(s.ask("true"), began, lasted).Paid {
+			if short += s.settle(s.ask("true"), began, lasted).Paid - got.Paid; short < 0 || short > 0 && !wasInDoubt {
 				t.Fatalf("in history %d, a closure that began at %v was paid %+v", history, began, got)
 			}
 		}

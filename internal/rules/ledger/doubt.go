@@ -16,22 +16,23 @@ func (l *Ledger) mostIfExact(f Finding) (most int64) {
 			possible[v] = true
 		}
 	}
-	var counted int64 // the worth of the greatest entry that it could never be paid beside
+	// The very same span is taken for the same report, however wide it is.
+	isSurelyNear := func(x Entry) bool { return max(f.Hi-x.Lo, x.Hi-f.Lo) <= l.hours || x.Lo == f.Lo && x.Hi == f.Hi }
 	for _, x := range l.Near(f.Lo, f.Hi) {
-		isSurelyNear := max(f.Hi-x.Lo, x.Hi-f.Lo) <= l.hours
-		if isSurelyNear {
-			counted = max(counted, x.Value.Worth)
-		}
 		if x.Joined {
 			continue
 		}
-		isVague = isVague || !isSurelyNear || x.First != x.Last
+		isVague = isVague || !isSurelyNear(x) || x.First != x.Last
 		for v := x.First; v <= x.Last && x.Lo <= f.Hi && f.judges(x.Lo, x.Hi); v++ {
 			possible[v] = true
 		}
 	}
 	if !isVague {
 		return 0
+	}
+	var counted int64 // what the entries add that it could never be paid beside
+	for _, s := range l.stormsNear(f.Lo, f.Hi) {
+		counted = plus(counted, s.Hull.Value.Worth-l.mostApart(slices.DeleteFunc(slices.Clone(s.Entries), isSurelyNear)).Worth)
 	}
 	for _, v := range slices.Sorted(maps.Keys(possible)) {
 		if extra := f.Values[v].Worth - counted; extra > most {
