@@ -5,9 +5,15 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestAnEventSourceIsToldWhenToComeBack(t *testing.T) {
+	virtual.Test(t, testAnEventSourceIsToldWhenToComeBack)
+}
+
+func testAnEventSourceIsToldWhenToComeBack(t *testing.T) {
 	n := newNetwork(t)
 	n.set(0, func(node *node) { node.replaying = true })
 	for _, c := range []struct {
@@ -22,7 +28,7 @@ func TestAnEventSourceIsToldWhenToComeBack(t *testing.T) {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, n.urls[0]+"/v1/events", nil)
 		check(t, err)
 		request.Header = c.header
-		reply, err := http.DefaultClient.Do(request)
+		reply, err := virtual.Client(n.t).Do(request)
 		check(t, err)
 		body, err := io.ReadAll(reply.Body)
 		check(t, err)
