@@ -39,14 +39,7 @@ func (b *Books) replay(c *Contract, results []replayed) (owed, paid int64) {
 func (b *Books) loadResults(c *Contract, p *stream.Policy) {
 	template := b.Template(c.Template).parsed
 	if template.Sole() && len(p.Incidents) > 0 {
-		c.Had = &payout.Tally{Awarded: p.Incidents[0].Award}
-		for _, r := range c.History {
-			c.Had.Paid = plus(c.Had.Paid, r.Paid)
-		}
-		c.Had.Owed = c.Had.Paid
-		for _, w := range p.Incidents[0].Withheld {
-			c.Had.Owed = plus(c.Had.Owed, w.Sum)
-		}
+		c.Had = c.soleTally(p.Incidents[0])
 	}
 	if !template.PaysByIncident() {
 		return
@@ -58,6 +51,25 @@ func (b *Books) loadResults(c *Contract, p *stream.Policy) {
 		}
 	}
 	b.replay(c, results)
+}
+
+// soleTally returns what a policy that pays once has had.
+func (c *Contract) soleTally(in stream.Incident) *payout.Tally {
+	had := new(payout.Tally)
+	if in.Payments != nil {
+		for _, s := range in.Payments.Portions {
+			*had = had.With(payout.Payment{Due: s.Had.Awarded, Owed: s.Had.Owed, Paid: s.Had.Paid})
+		}
+		return had
+	}
+	for _, r := range c.History {
+		had.Paid = plus(had.Paid, r.Paid)
+	}
+	had.Awarded, had.Owed = in.Award, had.Paid
+	for _, w := range in.Withheld {
+		had.Owed = plus(had.Owed, w.Sum)
+	}
+	return had
 }
 
 // replayedOf takes a result to have been asked under the latest edition that has its template.

@@ -176,7 +176,7 @@ func TestAClosureThatIsRedatedOutOfAnIncidentKeepsWhatItHad(t *testing.T) {
 	for _, c := range []struct {
 		began       time.Duration
 		hours, paid int64
-	}{{0, 53, 1000}, {71, 200, 3000}, {82, 200, 0}, {93, 200, 1000}, {82, 200, 0}, {100, 200, 0}} {
+	}{{0, 53, 1000}, {71, 200, 3000}, {82, 200, 1000}, {93, 200, 0}, {82, 200, 0}, {100, 200, 0}} {
 		if q := l.claim("p", fmt.Sprintf(`{"began":%q,"hours":%d}`, ledgerAt(ledgerDay+c.began*time.Hour), c.hours)); q.Paid != c.paid {
 			t.Errorf("dated at hour %d, it is %s, want %d paid", c.began, ledgerTell(q), c.paid)
 		}
@@ -225,7 +225,7 @@ func TestALaterPartHasTheTermsOfItsIncidentThoughBothAreInFlight(t *testing.T) {
 		change string
 	}{
 		"cancelled":      {ledgerByIncident, record.Cancel, "{}"},
-		"raised":         {ledgerByIncident, record.Amend, `{"params":{"payout":9000}}`},
+		"lowered":        {ledgerByIncident, record.Amend, `{"params":{"payout":900}}`},
 		"made too early": {impatient, record.Amend, `{"params":{"threshold":9999}}`},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -237,6 +237,67 @@ func TestALaterPartHasTheTermsOfItsIncidentThoughBothAreInFlight(t *testing.T) {
 				t.Errorf("under version %d, it is %s", q.Bound.Version, ledgerTell(q))
 			}
 		})
+	}
+}
+
+func TestALaterPartHasItsOwnTermsIfTheyPayMore(t *testing.T) {
+	t.Parallel()
+	for _, isInFlight := range []bool{true, false} {
+		l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"payout":9000}}`)
+		l.pages["first"], l.pages["later"] = ledgerLasted(ledgerDay, 53), ledgerLasted(3*ledgerDay, 200)
+		if first := l.ask("p", "first"); !isInFlight {
+			l.await(first, time.Minute)
+		}
+		q := l.await(l.ask("p", "later"), time.Minute)
+		if q.Paid != 35000 || q.Outcome().Ruling != (contract.Ruling{Award: 36000, Terms: 1}) || q.Bound.Version != 2 || isInFlight != (q.Begun == nil) {
+			t.Errorf("under version %d, it is %s", q.Bound.Version, ledgerTell(q))
+		}
+	}
+}
+
+// Under the first part's terms, 200 hours and 201 are worth 4,000 alike. Under the later part's own, they are worth nothing and 9,000.
+func TestALaterPartGetsWhatASureCountFindsUnderItsOwnTerms(t *testing.T) {
+	t.Parallel()
+	const liars = 5
+	for name, c := range map[string]struct {
+		hours func(seat record.Validator) int
+		paid  int64
+	}{
+		"liars cannot lower it":       {func(v record.Validator) int { return 201 - int(min(liars/(v+1), 1)) }, 8000},
+		"liars cannot raise it":       {func(v record.Validator) int { return 200 + int(min(liars/(v+1), 1)) }, 3000},
+		"a dispute costs only itself": {func(v record.Validator) int { return 200 + int(v%2) }, 3000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for draw := range 8 {
+				l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"threshold":200,"payout":9000}}`)
+				l.claim("p", ledgerLasted(ledgerDay, 53))
+				l.run(time.Duration(draw) * time.Second)
+				l.mind = func(d kernel.Duty) conduct { return conduct{answer: ledgerLasted(3*ledgerDay, c.hours(d.To))} }
+				if q := l.await(l.ask("p", "later"), time.Minute); q == nil || q.Paid != c.paid {
+					t.Fatalf("it is %s", ledgerTell(q))
+				}
+			}
+		})
+	}
+}
+
+// The correction changes nothing under the first part's terms, so the answer itself is borne out.
+func TestAnAppealCorrectsALaterPartUnderItsOwnTerms(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		first, corrected int
+		paid             int64
+	}{{201, 200, 3000}, {200, 201, 8000}, {201, 201, 8000}} {
+		l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"threshold":200,"payout":9000}}`)
+		l.claim("p", ledgerLasted(ledgerDay, 53))
+		l.pages["later"] = ledgerLasted(3*ledgerDay, c.first)
+		id := l.ask("p", "later")
+		(&newsroom{stage: l}).accept(id)
+		l.pages["later"] = ledgerLasted(3*ledgerDay, c.corrected)
+		l.must("payer", record.Appeal, id.String(), "")
+		if q := l.await(id, 5*time.Minute); q == nil || q.Paid != c.paid || (q.Appeals[0].Result == certificate.Lost) != (c.first == c.corrected) {
+			t.Errorf("corrected from %d hours to %d, it is %s", c.first, c.corrected, ledgerTell(q))
+		}
 	}
 }
 

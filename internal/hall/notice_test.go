@@ -104,7 +104,7 @@ func TestAnEarlyClaimIsNotPaidByTermsThatHaveEndedSince(t *testing.T) {
 			r.allAnswer(strikeOn(960, 60))
 			r.must("payer", record.Appeal, id.String(), "")
 			q := r.await(id, 5*time.Minute)
-			if q.Paid != 0 || !isInDoubt(q) {
+			if least := map[record.Kind]int64{record.Amend: 100, record.Move: 100}[kind]; q.Paid != least || !isInDoubt(q) {
 				t.Errorf("it is %s", ledgerTell(q))
 			}
 			r.wantExportable(q)

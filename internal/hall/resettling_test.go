@@ -2,6 +2,7 @@ package hall_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,15 +63,15 @@ func TestAPayersOwnSiteCannotDateALossIntoASpentPeriod(t *testing.T) {
 	r.wantPaid(1, 750, 1000)
 }
 
-func TestAnIncidentIsChargedToThePeriodInWhichItBegan(t *testing.T) {
+func TestALaterPartIsPaidByTheRenewalIfTheEarlierLimitIsSpent(t *testing.T) {
 	r := newRenewed(t)
 	r.tryEach(longStrikeAt(750), longStrikeAt(719), longStrikeAt(100))
-	r.wantInAll(10000)
+	r.wantInAll(20000)
 	r.try(1, longStrikeAt(1000))
 	r.wantInAll(20000)
 }
 
-func TestALaterPartIsLeftToTheEditionThatHasKeptItsIncident(t *testing.T) {
+func TestALaterPartGetsTheBetterOfAKeptEditionAndItsOwn(t *testing.T) {
 	for body, kind := range map[string]record.Kind{`{"params":{"payout":9000,"cover":90000}}`: record.Amend, `{"params":{"payout":1}}`: record.Amend, `{}`: record.Cancel} {
 		for _, app := range []string{"payer", "claimant"} {
 			t.Run(fmt.Sprint(app, body), func(t *testing.T) {
@@ -82,7 +83,11 @@ func TestALaterPartIsLeftToTheEditionThatHasKeptItsIncident(t *testing.T) {
 				r.allAnswer(longStrikeAt(760))
 				r.wantExportable(r.await(r.must(app, record.Ask, "p", "{}"), 5*time.Minute))
 				r.run(time.Minute)
-				r.wantInAll(10000)
+				if strings.Contains(body, "9000") {
+					r.wantInAll(90000)
+				} else {
+					r.wantInAll(10000)
+				}
 			})
 		}
 	}
