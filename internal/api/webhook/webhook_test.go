@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -24,6 +23,7 @@ import (
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/web"
 )
 
@@ -124,6 +124,9 @@ func (m *memory) arrive() {
 }
 
 func run(t testing.TB, file string, cfg Config, feed Feed) (_ *Board, stop func()) {
+	if cfg.AllowPrivate { // The guard against private addresses is tested on the real network.
+		cfg.Dial = virtual.Dialer(t)
+	}
 	b, err := Open(file, cfg, math.MaxInt32, ledgerOf(file), slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
@@ -139,14 +142,13 @@ func run(t testing.TB, file string, cfg Config, feed Feed) (_ *Board, stop func(
 // receive sets a hook whose receiver checks signatures, and answers as it is told.
 func receive(t testing.TB, b *Board, name string, answer func(id string, r *http.Request) int) {
 	verifier, _ := standard.NewWebhook(secret)
-	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	receiver := virtual.Server(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(r.Body)
 		if err == nil && verifier.Verify(body, r.Header) != nil {
 			t.Errorf("the signature of %s does not hold", body)
 		}
 		w.WriteHeader(answer(r.Header.Get("webhook-id"), r))
 	}))
-	t.Cleanup(receiver.Close)
 	if _, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: name, URL: receiver.URL, Secret: secret}, nil); err != nil {
 		t.Fatal(err)
 	}
@@ -159,6 +161,10 @@ func until(done func() bool) {
 }
 
 func TestARetrySurvivesARestartAndHoldsUpNobodyElse(t *testing.T) {
+	virtual.Test(t, testARetrySurvivesARestartAndHoldsUpNobodyElse)
+}
+
+func testARetrySurvivesARestartAndHoldsUpNobodyElse(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	b, stop := run(t, file, Config{AllowPrivate: true}, three)
 	var mended atomic.Bool
@@ -190,6 +196,10 @@ func TestARetrySurvivesARestartAndHoldsUpNobodyElse(t *testing.T) {
 }
 
 func TestAnOldFileIsHeldAgainstTheLedger(t *testing.T) {
+	virtual.Test(t, testAnOldFileIsHeldAgainstTheLedger)
+}
+
+func testAnOldFileIsHeldAgainstTheLedger(t *testing.T) {
 	file, cfg := filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}
 	ledger := ledgerOf(file)
 	var posts atomic.Int64
@@ -247,7 +257,7 @@ func set(t *testing.T, b *Board, path string) error {
 
 // reopen returns the board after a restart. It delivers nothing.
 func reopen(t *testing.T, file string) *Board {
-	b, err := Open(file, Config{AllowPrivate: true}, math.MaxInt32, ledgerOf(file), slog.New(slog.DiscardHandler))
+	b, err := Open(file, Config{AllowPrivate: true, Dial: virtual.Dialer(t)}, math.MaxInt32, ledgerOf(file), slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -267,7 +277,7 @@ func goesOn(t *testing.T, file string) bool {
 func TestAChangeThatSucceedsIsTheLastWord(t *testing.T) {
 	for i := range 8 {
 		removal, restart, overrun := i&1 > 0, i&2 > 0, i&4 > 0
-		t.Run(fmt.Sprintf("removal=%t,restart=%t,overrun=%t", removal, restart, overrun), func(t *testing.T) {
+		virtual.Run(t, fmt.Sprintf("removal=%t,restart=%t,overrun=%t", removal, restart, overrun), func(t *testing.T) {
 			file := filepath.Join(t.TempDir(), "webhooks.json")
 			b, ledger := reopen(t, file), ledgerOf(file)
 			first := set(t, b, "wanted")
@@ -295,6 +305,10 @@ func TestAChangeThatSucceedsIsTheLastWord(t *testing.T) {
 }
 
 func TestARemovalOutranksTheNotesThatARecoveryGaveUp(t *testing.T) {
+	virtual.Test(t, testARemovalOutranksTheNotesThatARecoveryGaveUp)
+}
+
+func testARemovalOutranksTheNotesThatARecoveryGaveUp(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	b, ledger := reopen(t, file), ledgerOf(file)
 	err := set(t, b, "first")
@@ -311,6 +325,10 @@ func TestARemovalOutranksTheNotesThatARecoveryGaveUp(t *testing.T) {
 }
 
 func TestAHookThatItsReceiverRemovedStaysRemoved(t *testing.T) {
+	virtual.Test(t, testAHookThatItsReceiverRemovedStaysRemoved)
+}
+
+func testAHookThatItsReceiverRemovedStaysRemoved(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	receive(t, reopen(t, file), "books", func(string, *http.Request) int { return 410 })
 	backup, _ := os.ReadFile(file)
@@ -324,6 +342,10 @@ func TestAHookThatItsReceiverRemovedStaysRemoved(t *testing.T) {
 }
 
 func TestAHookThatWaitsForTheLedgerSaysSo(t *testing.T) {
+	virtual.Test(t, testAHookThatWaitsForTheLedgerSaysSo)
+}
+
+func testAHookThatWaitsForTheLedgerSaysSo(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	if err := set(t, reopen(t, file), ""); err != nil {
 		t.Fatal(err)
@@ -341,6 +363,10 @@ func TestAHookThatWaitsForTheLedgerSaysSo(t *testing.T) {
 
 // The move should be made or not, and either way the hook should go on.
 func TestAChangeThatFailsStopsNoHook(t *testing.T) {
+	virtual.Test(t, testAChangeThatFailsStopsNoHook)
+}
+
+func testAChangeThatFailsStopsNoHook(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	b, ledger := reopen(t, file), ledgerOf(file)
 	first := set(t, b, "old")
@@ -357,6 +383,10 @@ func TestAChangeThatFailsStopsNoHook(t *testing.T) {
 
 // The copy comes while the first is being noted, or after a restart.
 func TestOfTwoChangesThatFollowOneSerialOnlyOneIsMade(t *testing.T) {
+	virtual.Test(t, testOfTwoChangesThatFollowOneSerialOnlyOneIsMade)
+}
+
+func testOfTwoChangesThatFollowOneSerialOnlyOneIsMade(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	b := reopen(t, file)
 	if err := set(t, b, "old"); err != nil {
@@ -382,7 +412,7 @@ func TestOfTwoChangesThatFollowOneSerialOnlyOneIsMade(t *testing.T) {
 func TestTheLedgerDecidesAChangeThatFailed(t *testing.T) {
 	for i := range 6 {
 		arrives, restart := i/2, i%2 > 0
-		t.Run(fmt.Sprintf("arrives=%d,restart=%t", arrives, restart), func(t *testing.T) {
+		virtual.Run(t, fmt.Sprintf("arrives=%d,restart=%t", arrives, restart), func(t *testing.T) {
 			file := filepath.Join(t.TempDir(), "webhooks.json")
 			b, ledger := reopen(t, file), ledgerOf(file)
 			first := set(t, b, "old")
@@ -419,7 +449,7 @@ func TestTheLedgerDecidesAChangeThatFailed(t *testing.T) {
 func TestAReplayWhileAChangeIsPendingKeepsItsCursor(t *testing.T) {
 	for i := range 4 {
 		arrives, restart := i/2 > 0, i%2 > 0
-		t.Run(fmt.Sprintf("arrives=%t,restart=%t", arrives, restart), func(t *testing.T) {
+		virtual.Run(t, fmt.Sprintf("arrives=%t,restart=%t", arrives, restart), func(t *testing.T) {
 			file := filepath.Join(t.TempDir(), "webhooks.json")
 			b, ledger := reopen(t, file), ledgerOf(file)
 			first := set(t, b, "old")
@@ -454,6 +484,10 @@ func TestAReplayWhileAChangeIsPendingKeepsItsCursor(t *testing.T) {
 }
 
 func TestARemovalThatFailedIsMadeAtOnceOrNever(t *testing.T) {
+	virtual.Test(t, testARemovalThatFailedIsMadeAtOnceOrNever)
+}
+
+func testARemovalThatFailedIsMadeAtOnceOrNever(t *testing.T) {
 	for _, arrives := range []bool{true, false} {
 		file := filepath.Join(t.TempDir(), "webhooks.json")
 		b, ledger := reopen(t, file), ledgerOf(file)
@@ -478,6 +512,10 @@ func TestARemovalThatFailedIsMadeAtOnceOrNever(t *testing.T) {
 
 // The backup has the change as pending, and cannot tell that it succeeded.
 func TestABackupFromTheMiddleOfAChangePostsToNoOldURL(t *testing.T) {
+	virtual.Test(t, testABackupFromTheMiddleOfAChangePostsToNoOldURL)
+}
+
+func testABackupFromTheMiddleOfAChangePostsToNoOldURL(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	b, ledger := reopen(t, file), ledgerOf(file)
 	first := set(t, b, "old")
@@ -497,6 +535,10 @@ func TestABackupFromTheMiddleOfAChangePostsToNoOldURL(t *testing.T) {
 }
 
 func TestAStopJustAfterA410ForgetsNothing(t *testing.T) {
+	virtual.Test(t, testAStopJustAfterA410ForgetsNothing)
+}
+
+func testAStopJustAfterA410ForgetsNothing(t *testing.T) {
 	file, cfg := filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}
 	ledger, limit := ledgerOf(file), time.Now().Add(20*time.Second)
 	var posts atomic.Int64
@@ -527,6 +569,10 @@ func answer410(t *testing.T, b *Board) {
 
 // Its cursor is then the one that its owner names, even if the call fails at first. A move that began before the 410 keeps the old one.
 func TestAHookThatIsSetJustAfterIts410IsNew(t *testing.T) {
+	virtual.Test(t, testAHookThatIsSetJustAfterIts410IsNew)
+}
+
+func testAHookThatIsSetJustAfterIts410IsNew(t *testing.T) {
 	for _, story := range []struct {
 		path          string
 		failed, moved bool // a try fails after the 410, or before it; its note arrives late
@@ -557,6 +603,10 @@ func TestAHookThatIsSetJustAfterIts410IsNew(t *testing.T) {
 }
 
 func TestAHookCannotBeReplayedJustAfterIts410(t *testing.T) {
+	virtual.Test(t, testAHookCannotBeReplayedJustAfterIts410)
+}
+
+func testAHookCannotBeReplayedJustAfterIts410(t *testing.T) {
 	b := reopen(t, filepath.Join(t.TempDir(), "webhooks.json"))
 	first := set(t, b, "")
 	answer410(t, b)
@@ -566,6 +616,10 @@ func TestAHookCannotBeReplayedJustAfterIts410(t *testing.T) {
 }
 
 func TestEitherFileOfTheHooksMayBeLost(t *testing.T) {
+	virtual.Test(t, testEitherFileOfTheHooksMayBeLost)
+}
+
+func testEitherFileOfTheHooksMayBeLost(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "webhooks.json")
 	b, stop := run(t, file, Config{AllowPrivate: true}, three)
 	receive(t, b, "books", func(string, *http.Request) int { return 200 })
@@ -581,6 +635,10 @@ func TestEitherFileOfTheHooksMayBeLost(t *testing.T) {
 }
 
 func TestNoFlippedBitChangesAHook(t *testing.T) {
+	virtual.Test(t, testNoFlippedBitChangesAHook)
+}
+
+func testNoFlippedBitChangesAHook(t *testing.T) {
 	file, logger := filepath.Join(t.TempDir(), "webhooks.json"), slog.New(slog.DiscardHandler)
 	b, stop := run(t, file, Config{AllowPrivate: true}, three)
 	receive(t, b, "books", func(string, *http.Request) int { return 200 })
@@ -625,6 +683,10 @@ func TestAHookCannotReachTheOperatorsNetwork(t *testing.T) {
 }
 
 func TestAnApplicationHasOnlySoManyHooks(t *testing.T) {
+	virtual.Test(t, testAnApplicationHasOnlySoManyHooks)
+}
+
+func testAnApplicationHasOnlySoManyHooks(t *testing.T) {
 	b, stop := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, three)
 	stop()
 	for i := range maxPerApp + 1 {
@@ -638,6 +700,10 @@ func TestAnApplicationHasOnlySoManyHooks(t *testing.T) {
 }
 
 func TestContractsGoSideBySideAndEachInOrder(t *testing.T) {
+	virtual.Test(t, testContractsGoSideBySideAndEachInOrder)
+}
+
+func testContractsGoSideBySideAndEachInOrder(t *testing.T) {
 	const contracts = 40
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, history{10 * contracts, contracts})
 	var mu sync.Mutex
@@ -662,6 +728,10 @@ func TestContractsGoSideBySideAndEachInOrder(t *testing.T) {
 }
 
 func TestRefusedContractsHoldUpNoOther(t *testing.T) {
+	virtual.Test(t, testRefusedContractsHoldUpNoOther)
+}
+
+func testRefusedContractsHoldUpNoOther(t *testing.T) {
 	const contracts = 8 * maxPosting
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, history{contracts, contracts})
 	taken := make(chan struct{}, 1)
@@ -683,6 +753,10 @@ func TestRefusedContractsHoldUpNoOther(t *testing.T) {
 }
 
 func TestAReplaySendsEventsAgain(t *testing.T) {
+	virtual.Test(t, testAReplaySendsEventsAgain)
+}
+
+func testAReplaySendsEventsAgain(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, three)
 	taken := make(chan string, 10)
 	receive(t, b, "books", func(id string, _ *http.Request) int { taken <- id; return 200 })
@@ -734,6 +808,10 @@ func (g gapped) Next(ctx context.Context, app string, payers []string, withNotic
 }
 
 func TestAHooksPlaceDoesNotPassAGapUntilItsReceiverIsTold(t *testing.T) {
+	virtual.Test(t, testAHooksPlaceDoesNotPassAGapUntilItsReceiverIsTold)
+}
+
+func testAHooksPlaceDoesNotPassAGapUntilItsReceiverIsTold(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, gapped{three})
 	var places []string
 	receive(t, b, "books", func(string, *http.Request) int {
@@ -750,9 +828,13 @@ func TestAHooksPlaceDoesNotPassAGapUntilItsReceiverIsTold(t *testing.T) {
 
 // To be told would have it replay, and get its results twice for nothing.
 func TestAHookThatTakesOnlyResultsHasMissedNothing(t *testing.T) {
+	virtual.Test(t, testAHookThatTakesOnlyResultsHasMissedNothing)
+}
+
+func testAHookThatTakesOnlyResultsHasMissedNothing(t *testing.T) {
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, gapped{three})
 	posted := make(chan client.WebhookEvent, 1)
-	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	receiver := virtual.Server(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var delivery client.WebhookEvent
 		_ = json.NewDecoder(r.Body).Decode(&delivery) // An empty one fails below.
 		select {
@@ -770,11 +852,15 @@ func TestAHookThatTakesOnlyResultsHasMissedNothing(t *testing.T) {
 }
 
 func TestABusyReceiverIsLeftAloneForItsRetryAfter(t *testing.T) {
+	virtual.Test(t, testABusyReceiverIsLeftAloneForItsRetryAfter)
+}
+
+func testABusyReceiverIsLeftAloneForItsRetryAfter(t *testing.T) {
 	const events = 2 * (maxPosting + maxBorrowed)
 	b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, history{events, events})
 	var early atomic.Int32
 	ready := sync.OnceValue(func() time.Time { return time.Now().Add(2 * time.Second) })
-	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	receiver := virtual.Server(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		if time.Now().Before(ready()) {
 			early.Add(1)
 			w.Header().Set("Retry-After", "2")
@@ -792,9 +878,13 @@ func TestABusyReceiverIsLeftAloneForItsRetryAfter(t *testing.T) {
 }
 
 func TestHungReceiversTakeOnlyTheSocketsThatTheNodeCanSpare(t *testing.T) {
+	virtual.Test(t, testHungReceiversTakeOnlyTheSocketsThatTheNodeCanSpare)
+}
+
+func testHungReceiversTakeOnlyTheSocketsThatTheNodeCanSpare(t *testing.T) {
 	const sockets = 384 // of a process that may open 1,024 files
 	file := filepath.Join(t.TempDir(), "webhooks.json")
-	b, err := Open(file, Config{AllowPrivate: true}, sockets, ledgerOf(file), slog.New(slog.DiscardHandler))
+	b, err := Open(file, Config{AllowPrivate: true, Dial: virtual.Dialer(t)}, sockets, ledgerOf(file), slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
