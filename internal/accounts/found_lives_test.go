@@ -1,10 +1,6 @@
 package accounts_test
 
-import (
-	"testing"
-
-	"github.com/tallyhall/tallyhall/internal/known"
-)
+import "testing"
 
 func TestAnIncidentIsRelievedThoughALaterPartWasAwardedMoreUnderOtherTerms(t *testing.T) {
 	life{Settle: "deductible", Limit: 800, Steps: []step{
@@ -61,7 +57,6 @@ func TestALossThatIsLeftOpenHidesNoOtherFromAWatch(t *testing.T) {
 }
 
 func TestAWatchIsPaidWhatRepeatedClaimsOnAChainWouldAdd(t *testing.T) {
-	known.Bug(t, "LIFE7", "the watch missed 270")
 	life{Settle: "both", Until: 150, Steps: []step{
 		{At: 100, Do: "loss", Size: 6, Late: true}, {At: 149, Do: "renew", Until: 2000}, loss(160, 8), loss(190, 4),
 		{At: 190, Do: "move", Earlier: "keep", Payout: 10, Agreed: true}, loss(250, 6),

@@ -141,7 +141,8 @@ func (b *Books) loadWatch(c *Contract, terms *contract.Terms, was *stream.Watch)
 	c.Watch.Class = c.asNewest().class()
 	w := cmp.Or(b.watchOf(c.asNewest()), &watch{Owner: c.Owner, Subject: c.Watch.Subject})
 	w.Claims.Opened = cmp.Or(w.Claims.Opened, was.Opened)
-	b.put(c.asNewest().memberKey(), member{Every: was.Pace, Question: was.Claim, Began: was.Began, Award: was.Award, Due: effort{Misses: was.Misses, Rested: was.Rested}, Unasked: was.Unasked})
+	began := contract.Span{First: was.Began, Last: was.Began}
+	b.put(c.asNewest().memberKey(), member{Every: was.Pace, Question: was.Claim, Began: began, Award: was.Award, Due: effort{Sought: began, Misses: was.Misses, Rested: was.Rested}})
 	b.recount(w, was.Pace, +1)
 	if !w.HasFinding {
 		b.loadFinding(w, was)

@@ -14,14 +14,15 @@ const mostMisses = 12
 
 // A member is what a watch knows of one policy: above all, the last claim that it opened there.
 type member struct {
-	_            struct{}          `cbor:",toarray"`
-	Every        time.Duration     // its pace, which is that of its schedule until well after its cover
-	Question     record.QuestionID // zero once it has ended, or has an answer from which the watch goes on: see standing.go
-	Began, Award int64             // by the finding that it was opened for
-	IsBehind     bool              // it was for what that may hide
-	Due, Behind  effort            // apart, since most claims behind a finding find nothing
-	Unasked      int               // stretches behind the finding that are to have a claim before the next rest
-	Review       int64             // when the policy is next looked at by itself, or 0
+	_           struct{}          `cbor:",toarray"`
+	Every       time.Duration     // its pace, which is that of its schedule until well after its cover
+	Question    record.QuestionID // zero once it has ended, or has an answer from which the watch goes on: see standing.go
+	Began       contract.Span     // by the last finding that was due, if the policy pays by the incident
+	Award       int64             // by that finding
+	IsBehind    bool              // the claim was for what a finding may hide
+	Due, Behind effort            // apart, since most claims behind a finding find nothing
+	Round       round
+	Review      int64 // when the policy is next looked at by itself, or 0
 
 	// Plain means that the claim is open or has brought Award, and that no finding since could bring more. See [prospect].
 	Plain bool
@@ -29,10 +30,17 @@ type member struct {
 
 // An effort is a run of claims for one thing.
 type effort struct {
-	_      struct{} `cbor:",toarray"`
-	Sought int64    // when the latest incident or stretch that they were for began, in Unix seconds
-	Misses int      // those that have been heard, if another is still wanted
-	Rested int64    // another needs a finding from after this; 0 until one has ended
+	_      struct{}      `cbor:",toarray"`
+	Sought contract.Span // from the earliest beginning that they were for to the latest
+	Misses int           // those that have been heard, if another is still wanted
+	Rested int64         // another needs a finding from after this; 0 until one has ended
+}
+
+// widen takes in more beginnings, and reports whether any is new. Those that were sought before are not, so a finding that wavers still rests.
+func (e *effort) widen(sought contract.Span, tolerance int64) (isNew bool) {
+	isNew = !e.Sought.Holds(sought, tolerance)
+	e.Sought = e.Sought.Join(sought)
+	return isNew
 }
 
 func (m *member) effort(isBehind bool) *effort {
@@ -224,20 +232,24 @@ func (b *Books) claimant(ask *Ask) (watched, *member) {
 	return watched{}, nil
 }
 
-// claimEnded leaves it to the policy's events to say what it has had.
+// claimEnded leaves it to the policy's ledger to say what it has had.
 func (b *Books) claimEnded(ask *Ask, how ending) {
 	if c, m := b.claimant(ask); m != nil {
-		m.Plain = false
-		m.rest(how, b.Now.Unix, c.Watch.Every)
-		b.planReview(c, m, b.Now.Unix)
-		b.put(c.memberKey(), m)
+		b.endClaim(c, m, how)
 	}
+}
+
+func (b *Books) endClaim(c watched, m *member, how ending) {
+	m.Plain = false
+	m.rest(how, b.Now.Unix, c.Watch.Every)
+	b.planReview(c, m, b.Now.Unix)
+	b.put(c.memberKey(), m)
 }
 
 // fulfil ends a plain claim that has been awarded all that it was opened for, which leaves nothing to review. It reports whether this was one.
 func (b *Books) fulfil(ask *Ask, began contract.Span, award int64) bool {
 	c, m := b.claimant(ask)
-	if m == nil || !m.Plain || award < m.Award || !m.isNear(ask.Case.Template(), began.First) {
+	if m == nil || !m.Plain || award < m.Award || !m.isFor(ask.Case.Template().IncidentOf(contract.Ruled{Began: began}), began) {
 		return false
 	}
 	m.rest(answered, b.Now.Unix, c.Watch.Every)
@@ -245,9 +257,9 @@ func (b *Books) fulfil(ask *Ask, began contract.Span, award int64) bool {
 	return true
 }
 
-// isNear reports whether something began within the hours of what the member's claim was opened for.
-func (m *member) isNear(template *contract.Template, began int64) bool {
-	return !template.PaysByIncident() || max(began-m.Began, m.Began-began) <= template.IncidentAt(began).Within
+// isFor reports whether an incident is the one that the member's claim was opened for, and is dated as well.
+func (m *member) isFor(in contract.Incident, began contract.Span) bool {
+	return in.Began == 0 || m.Began.Holds(began, in.Tolerance)
 }
 
 // rest follows the end of a claim, whose hearing may have found less than the watch did. Then another is opened, but only once a sure
@@ -259,7 +271,7 @@ func (m *member) rest(how ending, now int64, every time.Duration) {
 	if how == undecided {
 		e.Misses = max(e.Misses, 1)
 	}
-	if how != faulted && m.Unasked == 0 {
+	if how != faulted && !(m.IsBehind && m.Round.HasMore) {
 		e.Rested += every.Milliseconds() * (1<<(2*e.Misses) - 1)
 		e.Misses = min(e.Misses+1, mostMisses)
 	}

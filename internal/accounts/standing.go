@@ -1,61 +1,66 @@
 package accounts
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/rules/ledger"
 	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
-// An award reaches a policy's events only when it is final, and a window may outlast the reports. So a watch goes on
-// from each answer as soon as that is accepted. This only chooses what it asks, and settling still pays each incident once.
+// A loss reaches a policy's ledger only when it is final, and a window may outlast the reports. So a watch goes on
+// from each answer as soon as that is accepted. This only chooses what it asks. Payments go by the final answers alone.
 
-// A standing answer is an accepted one that awards something, on a watched policy. It lives on the shelf until its question ends.
+// A standing answer is an accepted one that would add to a watched policy's ledger. It lives on the shelf until its question ends.
 type standing struct {
-	_     struct{} `cbor:",toarray"`
-	Began int64
-	Award int64 // 0 unless the network asked. A party's answer spares the watch no claim, since that party need not defend it. Nor does one that may end in doubt.
+	_       struct{}       `cbor:",toarray"`
+	Entries []ledger.Entry // They are worth nothing unless the network asked. A party's answer spares the watch no claim, since that party need not defend it.
 }
-
-// mostWeighed bounds the events, and the standing answers, that a finding is held against.
-const mostWeighed = 16
 
 func standingKey(ask *Ask, began int64) []byte {
 	return append(appendTime(standingSection.key(ask.Contract), began), ask.ID[:]...)
 }
 
-// standingAround returns a policy's standing answers that began within reach of an incident, oldest first.
-func (b *Books) standingAround(policy string, in contract.Incident) (answers []standing) {
-	for _, value := range shelving.Under(b.host.Shelf, standingSection.key(policy), appendTime(nil, in.Began-in.Reach())) {
-		s := shelving.Decode[standing](value)
-		if s.Began > in.Began+in.Reach() || len(answers) == mostWeighed {
+// An outlook is a policy's ledger as it will be, around some time, if its standing answers all become final. It is never stored.
+type outlook struct {
+	*ledger.Ledger
+	within, tolerance int64 // the template's, in seconds
+	rows              int   // that it has read from the shelf
+}
+
+func (b *Books) outlookOf(c *Contract, around contract.Span) *outlook {
+	in := b.Template(c.Template).parsed.IncidentAt(0)
+	o := &outlook{Ledger: b.ledgerOf(c), within: in.Within, tolerance: in.Tolerance, rows: 1}
+	reach := in.Reach() + int64(contract.HidesFor/time.Second) // Answers are in the order of their first moments, and some are a month wide.
+	for key, value := range shelving.Under(b.host.Shelf, standingSection.key(c.ID), appendTime(nil, around.First-reach)) {
+		if began, _ := cutTime(key); began > around.Last+in.Reach() {
 			break
 		}
-		answers = append(answers, *s)
+		o.Suppose(shelving.Decode[standing](value).Entries)
+		o.rows++
 	}
-	return answers
+	return o
 }
 
-// awardedAround returns the hours of a policy's losses, as far from a finding as it may hide another.
-func (b *Books) awardedAround(c *Contract, in contract.Incident) (had []contract.Awarded) {
-	const hidden = int64(contract.HidesFor / time.Second)
-	entries := b.ledgerOf(c).Near(in.Began-hidden, in.Began+hidden)
-	for _, e := range entries[:min(len(entries), mostWeighed)] {
-		had = append(had, contract.Awarded{
-			Span: contract.Span{First: e.Hi - in.Within, Last: e.Lo + in.Within}, Began: e.Lo, Lends: !e.Joined,
-			Award: func(contract.Ruling) int64 { return e.Value.Award },
-		})
-	}
-	return had
+func (o *outlook) work() time.Duration { return time.Duration(o.rows)*shelfWork + ledgerWork(o.Ledger) }
+
+// has reports whether it has a loss that is as great as an entry, under the same terms, and whose time passes a test.
+func (o *outlook) has(e ledger.Entry, isInTime func(known ledger.Entry) bool) bool {
+	return slices.ContainsFunc(o.Near(e.Lo, e.Hi), func(known ledger.Entry) bool {
+		isAsGreat := known.Value.Award >= e.Value.Award && known.Value.Worth >= e.Value.Worth
+		return isAsGreat && known.First == e.First && known.Last == e.Last && isInTime(known)
+	})
 }
 
-// standingAward returns the most that the network's own standing answers award an incident.
-func (b *Books) standingAward(policy string, in contract.Incident) (most int64) {
-	in.Within = 0 // Which event another beginning will be part of is not known yet.
-	for _, s := range b.standingAround(policy, in) {
-		most = max(most, s.Award)
-	}
-	return most
+// lacks allows for the tolerance on a beginning. Two hearings date one loss a little differently, and a watch must not chase that.
+func (o *outlook) lacks(e ledger.Entry) bool {
+	return !o.has(e, func(known ledger.Entry) bool { return known.Lo >= e.Lo-o.tolerance && known.Hi <= e.Hi+o.tolerance })
+}
+
+// wants reports whether a loss is worth a claim: it is new, even if it pays nothing yet, or it would be paid. That enters the loss.
+func (o *outlook) wants(loss ledger.Finding) bool {
+	return slices.ContainsFunc(o.EntriesOf(loss), o.lacks) || o.Claim(loss).Paid > 0
 }
 
 // IsWatched reports whether a policy asks for a watch.
@@ -63,34 +68,50 @@ func (b *Books) IsWatched(policy string) bool { return b.Peek(policy).Watch != n
 
 // Stands takes an answer on a watched policy that has been accepted, or has overturned another. The ask must have its case.
 func (b *Books) Stands(ask *Ask, found contract.Ruled) {
-	c, template := b.Peek(ask.Contract), ask.Case.Template()
+	c := b.Peek(ask.Contract)
 	if b.member(c.asNewest()) == nil {
 		return
 	}
-	award := b.Rule(ask, found).Award
-	isKept := award > 0 && template.PaysByIncident()
-	if isKept {
-		s := standing{Began: found.Began.First}
-		if ask.App == Watcher && !b.InDoubt(c.ID, ask.Case, found) {
-			s.Award = award
+	entries := b.newEntries(ask, found)
+	if len(entries) > 0 {
+		b.put(standingKey(ask, found.Began.First), standing{Entries: entries})
+	}
+	if own, m := b.claimant(ask); m != nil && !m.isContent(ask.Case, found) {
+		if m.IsBehind && len(entries) > 0 { // That loss may hide others in the same stretch.
+			m.Round.Next, m.Round.HasMore, m.Behind.Misses = m.Round.Asked, true, 0
 		}
-		b.put(standingKey(ask, s.Began), s)
+		b.endClaim(own, m, answered)
 	}
-	if _, m := b.claimant(ask); m != nil && !m.isContent(ask.Case, found, award) {
-		b.claimEnded(ask, answered)
-	}
-	if isKept {
+	if len(entries) > 0 {
 		b.reconsiderWhere(c, (*member).mayBeDueMore)
 	}
 }
 
+// newEntries returns what an answer that has come to stand adds to its policy's outlook.
+func (b *Books) newEntries(ask *Ask, found contract.Ruled) []ledger.Entry {
+	if !ask.Case.Template().PaysByIncident() || !found.Pays() {
+		return nil
+	}
+	c := b.Peek(ask.Contract)
+	loss, work, _ := b.lossOf(ask, found) // Terms that fail add nothing.
+	for version := range loss.Values {
+		if ask.App != Watcher {
+			loss.Values[version] = ledger.Value{}
+		}
+	}
+	o := b.outlookOf(c, found.Began)
+	entries := o.Lacks(loss)
+	b.chargeLedger(ask, work+ledgerWork(o.Ledger))
+	return entries
+}
+
 // isContent reports whether the answer to a member's claim leaves nothing more to ask while it stands.
-func (m *member) isContent(asCase *contract.Case, found contract.Ruled, award int64) bool {
-	template := asCase.Template()
+func (m *member) isContent(asCase *contract.Case, found contract.Ruled) bool {
+	template, award := asCase.Template(), found.Ruling.Award
 	if template.Sole() { // One that awards nothing may have been opened to close a market.
 		return award > 0 || m.Award == 0 && !template.Spans() && found.Ruling.Decides() && asCase.Resolve(found.Answer).Inconclusive() == ""
 	}
-	return m.Plain && award >= m.Award && m.isNear(template, found.Began.First)
+	return m.Plain && award >= m.Award && m.isFor(template.IncidentOf(found), found.Began)
 }
 
 // Fell takes the news that an answer which gave some beginning stands no longer: its question has ended, or has another.

@@ -74,7 +74,7 @@ func (c watched) template() string {
 	return c.Template
 }
 
-// watchOlder gives a policy's new schedule those of its earlier editions. The latest need none while they have its own subject. It is costly.
+// watchOlder gives a policy's new schedule those of its earlier editions. It is costly.
 func (b *Books) watchOlder(v *visit, c *Contract) {
 	for moves := len(c.Moves) - 1; moves >= 0; moves-- {
 		move := &c.Moves[moves]
@@ -88,7 +88,7 @@ func (b *Books) watchOlder(v *visit, c *Contract) {
 			continue
 		}
 		s, refused := v.scheduleOf(&record.Schedule{Every: c.Watch.Every.String(), Args: template.parsed.CarryArgs(c.Watch.Args)}, template, terms)
-		if refused != nil || s.Subject == c.Watch.Subject && c.Watch.Older == nil {
+		if refused != nil {
 			continue
 		}
 		s.Edition, s.Args = moves+1, withEdition(s.Args, moves+1)
@@ -106,17 +106,14 @@ func (b *Books) slowOlder(c *Contract) {
 // worthAsOlder is [Books.worth] under an earlier edition. A policy that pays once makes up no difference,
 // so that edition must neither close it with nothing, nor with less than the newest would give, for this finding or for its own.
 func (b *Books) worthAsOlder(c watched, f *finding) prospect {
-	p, _ := b.worthUnder(c.under(), f, &Ask{Submission: record.Submission{Args: c.Watch.Args}})
+	p := b.worthUnder(c.under(), f, &Ask{Submission: record.Submission{Args: c.Watch.Args}})
 	if b.Template(c.template()).parsed.Sole() {
-		offered, _ := b.worthUnder(c.Under(c.Newest()), &finding{Answer: f.Answer}, &Ask{Submission: record.Submission{Args: c.Contract.Watch.Args}})
+		offered := b.worthUnder(c.Under(c.Newest()), &finding{Answer: f.Answer}, &Ask{Submission: record.Submission{Args: c.Contract.Watch.Args}})
 		p.due, p.behind, p.work = p.due && p.award > 0 && p.award >= offered.award && !f.Lapsed, nil, p.work+offered.work
 		if p.due && b.awaitsOffer(c, f, &p) {
 			p.due = false
-			p.addBehind(nil, 0, time.UnixMilli(b.Now.Unix).Add(c.Watch.Every))
+			p.changesBy(time.UnixMilli(b.Now.Unix).Add(c.Watch.Every))
 		}
-	}
-	if p.due {
-		p.sought = p.incident.Began
 	}
 	p.plain = false
 	return p
@@ -137,7 +134,7 @@ func (b *Books) awaitsOffer(c watched, f *finding, p *prospect) bool {
 		if !hasFailed && (max(own.Checked, found.Told) < f.Told || own.Awaits) {
 			return true
 		}
-		offered, _ := b.worthUnder(later.under(), found, &Ask{Submission: record.Submission{Args: later.Watch.Args}})
+		offered := b.worthUnder(later.under(), found, &Ask{Submission: record.Submission{Args: later.Watch.Args}})
 		p.work += offered.work + 2*shelfWork
 		if offered.due && offered.award > p.award {
 			return true

@@ -26,6 +26,11 @@ func (s Span) Join(other Span) Span {
 	return Span{First: min(s.First, other.First), Last: max(s.Last, other.Last)}
 }
 
+// Holds reports whether another span lies within this one, give or take so many seconds.
+func (s Span) Holds(other Span, give int64) bool {
+	return other.First >= s.First-give && other.Last <= s.Last+give
+}
+
 // Meets reports whether two spans have a moment in common.
 func (s Span) Meets(other Span) bool {
 	return s != Span{} && other != Span{} && s.First <= other.Last && other.First <= s.Last

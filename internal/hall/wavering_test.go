@@ -5,12 +5,11 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/examples"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 func TestAWatchRestsThoughTwoPaidShocksTakeTurnsAtBeingTheStronger(t *testing.T) {
-	known.Bug(t, "KIN3", "it never rests")
+	t.Parallel()
 	l := newLedgerHall(t, 4)
 	l.must("payer", record.Publish, "", string(examples.Source("earthquake_cover"))+"appeal_window: 10s\n")
 	l.create("earthquake_cover", "p", quakeParams, `"watch":{"every":"1m"}`)
