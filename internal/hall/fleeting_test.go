@@ -1,6 +1,7 @@
 package hall_test
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -78,8 +79,8 @@ func TestAWatchClaimsAgainWhileAClaimThatFellShortIsInItsWindow(t *testing.T) {
 			}
 			l.skipTo(2 * time.Hour)
 			l.pass(2 * time.Minute)
-			if l.wantPaidInTheEnd(1000); len(l.final) != 2 {
-				t.Errorf("it took %d claims", len(l.final))
+			if l.wantPaidInTheEnd(1000); l.claimsOnFindings() != 2 {
+				t.Errorf("it took %d claims", l.claimsOnFindings())
 			}
 		})
 	}
@@ -100,16 +101,30 @@ func TestAWatchClaimsAgainOnceItsClaimIsOverturned(t *testing.T) {
 	l.wantPaidInTheEnd(1000)
 }
 
-func (s *stage) onlyClaim() (id record.QuestionID) {
-	if s.hall.Open() != 1 {
-		s.t.Fatalf("%d claims are open", s.hall.Open())
-	}
+// onlyClaim returns the one open claim that is no look behind a finding.
+func (s *stage) onlyClaim() record.QuestionID {
+	var ids []record.QuestionID
 	for _, q := range openIn(s.hall) {
-		if !q.Limits.Check {
-			id = q.ID
+		if !q.Limits.Check && !looksBehind(q) {
+			ids = append(ids, q.ID)
 		}
 	}
-	return id
+	if len(ids) != 1 {
+		s.t.Fatalf("%d claims are open", len(ids))
+	}
+	return ids[0]
+}
+
+func looksBehind(q *certificate.Question) bool { return bytes.Contains(q.Args, []byte(`"before"`)) }
+
+// claimsOnFindings counts the final ones that are no look behind.
+func (s *stage) claimsOnFindings() (n int) {
+	for _, q := range s.final {
+		if !looksBehind(q) {
+			n++
+		}
+	}
+	return n
 }
 
 func TestAWatchLooksBehindOnAPolicyThatPaysOnce(t *testing.T) {

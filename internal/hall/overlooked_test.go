@@ -72,7 +72,7 @@ func TestClaimsBehindAFindingDelayNoNewIncident(t *testing.T) {
 	l.pass(9 * time.Minute)
 	l.feed(main, feedShock(199*time.Hour, 7.6))
 	l.pass(time.Minute)
-	l.wantPaidInTheEnd(100000)
+	l.wantPaidInTheEnd(51000) // The last is apart from the first, but not from the second.
 }
 
 func TestAWatchLooksForALesserIncidentThatItHasNeverSeenAlone(t *testing.T) {

@@ -503,11 +503,11 @@ func TestAWatchLooksBehindAStrongerShock(t *testing.T) {
 		weaker           float64
 		stronger         time.Duration // from the change
 		paid             int64
-		claims           int
+		claims           int // in three rounds over the stretches on each side of the weaker shock
 	}{
-		"a main shock after the end":    {cover: `"until":"` + change + `"`, weaker: 6.5, stronger: time.Minute, paid: 9000, claims: 2},
-		"a main shock before the start": {cover: `"from":"` + change + `"`, weaker: 6.5, stronger: -time.Minute, paid: 1000, claims: 3},
-		"worse terms":                   {amendment: `{"tiers":[{"magnitude":7,"payout":1}]}`, weaker: 6.5, stronger: time.Minute, paid: 9000, claims: 3},
+		"a main shock after the end":    {cover: `"until":"` + change + `"`, weaker: 6.5, stronger: time.Minute, paid: 9000, claims: 8},
+		"a main shock before the start": {cover: `"from":"` + change + `"`, weaker: 6.5, stronger: -time.Minute, paid: 1000, claims: 10},
+		"worse terms":                   {amendment: `{"tiers":[{"magnitude":7,"payout":1}]}`, weaker: 6.5, stronger: time.Minute, paid: 9000, claims: 12},
 		"nothing is hidden":             {cover: `"until":"` + change + `"`, weaker: 5, stronger: time.Minute, claims: 3},
 	} {
 		l := newLedgerHall(t, 4)
@@ -610,7 +610,7 @@ func TestAWatchLooksBehindEachPeriodBeforeItRests(t *testing.T) {
 	for magnitude, want := range map[float64]struct {
 		paid   int64
 		claims int
-	}{6.5: {1000, 9}, 5: {0, 24}} {
+	}{6.5: {1000, 25}, 5: {0, 24}} {
 		l := newLedgerHall(t, 4)
 		l.publishExample("earthquake_cover")
 		l.create("earthquake_cover", "p", quakeParams, `"watch":{"every":"1m"}`, `"cover":{"until":`+insuredAt(8*time.Hour)+`}`)
