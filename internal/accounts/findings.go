@@ -46,19 +46,21 @@ func (b *Books) weigh(u *subject, asCase *contract.Case, found Finding) {
 	}
 	template := asCase.Template()
 	settled, err := template.ParseResult(u.Finding.Answer)
-	if lapsed && err == nil { // Pages vanish, so not even at the deadline does silence undo a report.
-		answer = settled
-	}
-	votes := u.Finding.Votes
-	if !lapsed {
-		votes = sampleOf(found.Votes)
+	recheck := slices.ContainsFunc(u.Sharers, b.wantsRecheck)
+	isAlike, votes := err == nil && asCase.Alike(settled, answer), sampleOf(found.Votes)
+	isBetterDated, isOnlyVaguer := template.CompareDating(answer, settled)
+	switch {
+	case lapsed && err != nil:
+		votes = u.Finding.Votes
+	case lapsed, // Pages vanish, so not even at the deadline does silence undo a report.
+		isAlike && isOnlyVaguer && !recheck: // An undated report grows vaguer whenever its page changes, and that is no news.
+		answer, votes, isAlike, isBetterDated = settled, u.Finding.Votes, true, false
 	}
 	// Claims go by what each site states, and a correction there can leave the middle answer as it was.
 	is, was := votes.essence(asCase), u.Finding.Votes.essence(asCase)
 	packed := slices.Concat(template.Pack(answer), is.gist())
-	far := err != nil || lapsed != u.Finding.Lapsed || !asCase.Alike(settled, answer)
+	far := !isAlike || isBetterDated || lapsed != u.Finding.Lapsed
 	differs := far || !bytes.Equal(packed, slices.Concat(template.Pack(settled), was.gist()))
-	recheck := slices.ContainsFunc(u.Sharers, b.wantsRecheck)
 	hasDrifted := differs && !lapsed && !found.Sure && u.Drift.follow(votes.figures(asCase))
 	switch d := &u.Doubt; {
 	case found.Sure && (far || recheck || d.Confirm != 0):
