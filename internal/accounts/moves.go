@@ -212,7 +212,6 @@ func (c *Contract) takeConsent(app string, m *moving) *Refusal {
 
 // whyConsent says how a move could lessen or delay what an earlier loss is paid, or is "".
 func (m *moving) whyConsent(before, after *Contract, now int64) string {
-	sameLimit := func(a, b Revision) bool { return a.Limit == b.Limit }
 	switch {
 	case len(after.History) > len(before.History) && before.sharesOneAward(m.from.parsed, now):
 		return "the policy pays once, and its cover has begun"
@@ -224,14 +223,10 @@ func (m *moving) whyConsent(before, after *Contract, now int64) string {
 		return "the policy needs a move, and only the new terms could judge an earlier incident"
 	case m.Earlier == record.Replace:
 		return "it replaces the terms of earlier incidents"
-	case !slices.EqualFunc(before.History, after.History[:len(before.History)], sameLimit):
-		return "it changes the limit that earlier incidents share"
 	}
 	why := cmp.Or(m.from.parsed.WhyMovesNeedConsent(), m.to.parsed.WhyMovesNeedConsent())
 	switch {
 	case why != "":
-	case m.to.parsed.PaysLessThanAwards():
-		return "its settle.pay could use up an earlier incident's award without paying it"
 	case !m.to.parsed.UpdatesStateAs(m.from.parsed):
 		return "it changes settle.state, and earlier incidents share the state"
 	case !m.to.parsed.TakesArgsOf(m.from.parsed):

@@ -15,7 +15,7 @@ func (t *Template) Outdated() *Error {
 	return cmp.Or(t.CheckZone(), t.CheckExact(), t.CheckSelectors())
 }
 
-// MayMove checks a move to other terms. A policy keeps its state and its paid incidents, so those must mean the same afterward.
+// MayMove checks a move to other terms. A policy keeps its state and its ledger, so those must mean the same afterward.
 func (t *Terms) MayMove(next *Terms) error {
 	was, now := t.template, next.template
 	var field string
@@ -30,8 +30,6 @@ func (t *Terms) MayMove(next *Terms) error {
 		field = "the incident's zone"
 	case was.InOrder != now.InOrder:
 		return &Error{Field: "order", Problem: "cannot change in a move, since the questions of all editions stand in one line", Fix: "keep it as the policy has it under " + was.Ref()}
-	case was.PaysByIncident() && now.IncidentAt(1).Tolerance < was.IncidentAt(1).Tolerance:
-		return &Error{Field: "the tolerance on incident.began", Problem: "cannot be tightened in a move, since part of a paid incident could be paid again", Fix: "keep it at least as wide as under " + was.Ref()}
 	case !was.state.holdsSame(now.state):
 		field = "the fields of state"
 	default:
@@ -70,14 +68,11 @@ func (t *Template) WhyMovesNeedConsent() string {
 		return "the policy dates no incident"
 	case !t.PaysByIncident():
 		return "the policy pays every claim"
-	case t.PayReadsState():
+	case t.RationsByState():
 		return "settle.pay reads the state"
 	}
 	return ""
 }
-
-// PaysLessThanAwards reports whether an incident can have had an award of which the template has kept some back.
-func (t *Template) PaysLessThanAwards() bool { return t.pay != nil }
 
 // UpdatesStateAs reports whether two templates with the same fields of state have the same settle.state.
 func (t *Template) UpdatesStateAs(other *Template) bool {

@@ -134,7 +134,7 @@ func TestCoverLeftFollowsAnAmendment(t *testing.T) {
 	for _, c := range []struct{ cover, left int64 }{{6000, 1000}, {1000, 0}, {90000, 85000}} {
 		l.must("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":%d}}`, c.cover))
 		policy := l.hall.Books().Contract("p")
-		left, _ := l.hall.Books().CoverLeft(policy, len(policy.History) - 1)
+		left, _ := l.hall.Books().CoverLeft(policy, len(policy.History)-1)
 		state := string(l.hall.Books().ShownState(policy, len(policy.History)-1))
 		if left != c.left || !strings.Contains(state, fmt.Sprintf(`"cover_left":%d,"paid_so_far":5000`, c.left)) {
 			t.Errorf("of %d, %d is said to be left, and the state is %s", c.cover, left, state)

@@ -25,12 +25,11 @@ func (r removal) wantClaimPaid(policy string, hour time.Duration, want int64) {
 
 func TestAMoveLeavesAloneWhatEditionsShare(t *testing.T) {
 	for name, test := range map[string][3]string{
-		"tolerance": {"{within: 2h}", "{within: 1h}", "cannot be tightened"},
-		"order":     {"limit:", "order: submission\nlimit:", "order"},
-		"window":    {"limit:", "appeal_window: 90d\nlimit:", "must consent"},
-		"patience":  {"limit:", "patience: 30d\nlimit:", "must consent"},
-		"state":     {"state.claims + 1", "1000000000000000", "must consent"},
-		"new arg":   {"args: {", "args: {form: int, ", "must consent"},
+		"order":    {"limit:", "order: submission\nlimit:", "order"},
+		"window":   {"limit:", "appeal_window: 90d\nlimit:", "must consent"},
+		"patience": {"limit:", "patience: 30d\nlimit:", "must consent"},
+		"state":    {"state.claims + 1", "1000000000000000", "must consent"},
+		"new arg":  {"args: {", "args: {form: int, ", "must consent"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRemoval(t)

@@ -115,7 +115,9 @@ func (s *stage) onlyClaim() record.QuestionID {
 	return ids[0]
 }
 
-func looksBehind(q *certificate.Question) bool { return bytes.Contains(q.Submission.Args, []byte(`"before"`)) }
+func looksBehind(q *certificate.Question) bool {
+	return bytes.Contains(q.Submission.Args, []byte(`"before"`))
+}
 
 // claimsOnFindings counts the final ones that are no look behind.
 func (s *stage) claimsOnFindings() (n int) {
