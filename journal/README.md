@@ -16,6 +16,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [attacks-on-the-first-design](attacks-on-the-first-design.md) | Teach the lab the attacks that it lacked, and measure the old rules under them: they stopped valid claims, and paid every pleading fraud. |
 | [answers-as-votes](answers-as-votes.md) | A vote is the seat's own answer, and each draw is from the seal of the block that called for it. It costs a step, and stops the attacks on valid claims. |
 | [one-ruling](one-ruling.md) | A vote is what each site said. Rank the sites by their awards, and pay the least that is owed. |
+| [outcomes](outcomes.md) | Every result is awarded, denied or unresolved. Each SDK works that out from what is sealed, so old results have one and no node can lie about it. |
 | [liars-under-hearings](liars-under-hearings.md) | Liars try each lie on the real count first. Each attack is measured alone, and two of them still miss a limit: a third who fall silent at once, and a third who hold up a borderline appeal. |
 | [kernel](kernel.md) | A small kernel decides, and steering only asks. It is explored exhaustively among four validators, fuzzed among more, and checked by planted faults. |
 | [one-count](one-count.md) | One pure function counts ruled votes: the first answer with a bar passes, a beginning is a span, and an appeal is a first hearing. |
@@ -57,6 +58,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [stock-or-ours](stock-or-ours.md) | A stock CometBFT node won the trial at 400 validators, replaced ours, and was removed again. |
 | [recovery](recovery.md) | A mark beside the keys keeps old disks from reviving the log. Operators restart it together, from one disk if need be. |
 | [upgrade](upgrade.md) | A network stops at a checkpoint, and its operators convert that and seal it off the log. A recorded log is the rules' fingerprint. |
+| [upgrade-from-rules-4](upgrade-from-rules-4.md) | Format 6 is read through frozen layouts. What a policy remembers is carried so that it binds no less, and old records keep the checks of their draws and commitments. |
 | [note-for-cometbft](note-for-cometbft.md) | The faults that are CometBFT's, and what we do about each. |
 | [restarts](restarts.md) | A starting node signs only above a fresh nonce of its own, with one exception for a halted log. A judge remembers what it has said until the ballot is done with it. |
 | [closing-the-log](closing-the-log.md) | Halt consensus between two steps, and only then stop it. CometBFT's own way could hang for ever. |

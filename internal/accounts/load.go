@@ -20,6 +20,9 @@ func (b *Books) LoadHead(head stream.Head) {
 	maps.Copy(b.Reported, head.Spent)
 	maps.Copy(b.Emergency.Applications, head.Suspensions)
 	maps.Copy(b.Emergency.Contracts, head.Quarantines)
+	if head.Closures > 0 {
+		b.Emergency.Network[record.WholeNetwork] = head.Closures
+	}
 }
 
 // Load takes any entry of a stream but a question.
@@ -88,10 +91,18 @@ func (b *Books) loadPolicy(p *stream.Policy) error {
 		OwnerAhead: p.OwnerAhead,
 	}
 	for _, m := range p.Moves {
-		c.Moves = append(c.Moves, Move{At: m.At, From: m.From, Earlier: record.Earlier(m.Earlier), Template: m.Template, Params: m.Params, Outdated: m.Outdated, Carried: true})
+		c.Moves = append(c.Moves, Move{
+			At: m.At, From: m.From, Earlier: record.Earlier(m.Earlier), Template: m.Template, Params: m.Params, Later: m.Later,
+			Outdated: m.Outdated, Carried: !m.Agreed, Notice: m.Notice,
+		})
+	}
+	for _, u := range p.Unagreed {
+		c.Unagreed = append(c.Unagreed, unagreed{Digest: u.Digest, Moves: u.Moves})
 	}
 	if p.Proposal != nil {
 		c.Proposal = &Proposal{Move: p.Proposal.Move, Waiting: p.Proposal.Waiting}
+	}
+	if p.Proposal != nil && p.Unagreed == nil {
 		c.Unagreed = []unagreed{{Digest: sha256.Sum256(p.Proposal.Move), Moves: len(p.Moves)}}
 	}
 	for _, r := range p.History {
@@ -104,7 +115,7 @@ func (b *Books) loadPolicy(p *stream.Policy) error {
 	}
 	c.loadPeriods(template.parsed, b.Now.Unix)
 	b.loadResults(c, p)
-	if n := len(p.Results); n > 0 && template.parsed.Sole() {
+	if n := len(p.Results); n > 0 && template.parsed.Sole() && !p.IsRefined {
 		last := p.Results[n-1]
 		b.noteProvisional(c.ID, provisional{Ruling: contract.Ruling{Award: last.Award, Terms: last.Revision, Note: last.Note}, Args: last.Args, Answer: last.Answer})
 	}
@@ -142,7 +153,10 @@ func (b *Books) loadWatch(c *Contract, terms *contract.Terms, was *stream.Watch)
 	w := cmp.Or(b.watchOf(c.asNewest()), &watch{Owner: c.Owner, Subject: c.Watch.Subject})
 	w.Claims.Opened = cmp.Or(w.Claims.Opened, was.Opened)
 	began := contract.Span{First: was.Began, Last: was.Began}
-	b.put(c.asNewest().memberKey(), member{Every: was.Pace, Question: was.Claim, Began: began, Award: was.Award, Due: effort{Sought: began, Misses: was.Misses, Rested: was.Rested}})
+	b.put(c.asNewest().memberKey(), member{ // Earlier rules looked in other stretches, so the looks behind a finding start afresh.
+		Every: was.Pace, Question: was.Claim, Began: began, Award: was.Award, IsBehind: was.IsBehind,
+		Due: effort{Sought: contract.Span{First: was.Sought, Last: was.Sought}, Misses: was.Misses, Rested: was.Rested},
+	})
 	b.recount(w, was.Pace, +1)
 	if !w.HasFinding {
 		b.loadFinding(w, was)
