@@ -3,8 +3,8 @@
 name: earthquake_cover
 about: >-
   We pay by magnitude if the named agency records an earthquake with its epicentre
-  in the insured area during the period of cover. All shocks within 168 hours of the
-  first that is paid are one event. If a later one is stronger, we pay the difference.
+  in the insured area during the period of cover. We never pay for two shocks that
+  are within 168 hours of each other, and we count those that pay you most.
 
 params:
   feed: {type: url, about: "A GeoJSON feed such as the USGS's: https://earthquake.usgs.gov/earthquakes/feed/v1.0/summary/2.5_week.geojson"}
@@ -73,8 +73,8 @@ equivalence:
   magnitude: {within: 0.1}
   began: {within: 1m}
 
-# If the strongest shock is just outside a policy's cover, its watch uses these two
-# args to ask about the cover alone.
+# The strongest shock can hide a weaker one that is owed too. A policy's watch uses
+# these two args to ask about the time on each side of it.
 incident: {began: began, within: 168h, from: from, before: before}
 
 award: >-

@@ -218,3 +218,23 @@ func costlyAward(template string) string {
 	list := "[" + strings.Repeat("1,", 14) + "1]"
 	return strings.Replace(template, "params.payout : 0", "params.payout : false && "+list+".all(a, "+list+".all(b, a > 0)) ? 1 : 0", 1)
 }
+
+// These are the losses of rule 5 in docs/POLICIES.md.
+func TestTheKeyDeductibleIsTakenOffInAnyOrder(t *testing.T) {
+	t.Parallel()
+	for deductible, want := range map[string][3]int64{"1000": {0, 4600, 5400}, "{amount: 1000, share: 80}": {0, 3680, 6320}} {
+		for _, order := range [][3]int{{0, 1, 2}, {1, 0, 2}} {
+			r := removal{newLedgerHall(t, 4)}
+			r.publish(1, "answer.hours > 48.0 ? params.payout : 0'", "int(answer.hours)'\ndeductible: "+deductible)
+			r.create("strike", "p", `{"feed":"old","payout":1,"cover":10000}`)
+			r.skipTo(40 * ledgerDay)
+			var owed int64
+			for n, i := range order {
+				r.claim("p", fmt.Sprintf(`{"began":%s,"hours":%d}`, insuredAt(time.Duration(1+10*i)*ledgerDay), []int{600, 5000, 8000}[i]))
+				if owed += want[i]; n > 0 && r.paidOn("p") != owed {
+					t.Errorf("with %s, claims %v were paid %d, want %d", deductible, order[:n+1], r.paidOn("p"), owed)
+				}
+			}
+		}
+	}
+}

@@ -182,3 +182,38 @@ func TestAWatchFollowsAnEditionThatNineMovesHavePassed(t *testing.T) {
 		c.t.Errorf("it was paid %d", c.hall.Books().Contract("p").History[0].Paid)
 	}
 }
+
+// Both editions ask the same question of the same feed, and only the old one pays the whole award.
+func TestAWatchClaimsUnderAnOlderEditionWithTheSameSources(t *testing.T) {
+	t.Parallel()
+	l := newLedgerHall(t, 4)
+	l.must("payer", record.Publish, "", strings.Replace(exampleText("earthquake_cover"), "params:\n", "settle: {pay: award * params.share / 100}\nparams:\n  share: {type: int, default: 100}\n", 1))
+	l.create("earthquake_cover", "p", quakeParams, `"watch":{"every":"1m"}`)
+	l.feed()
+	l.skipTo(2 * time.Hour)
+	l.must("payer", record.Move, "p", `{"params":{"share":10}}`)
+	l.feedFrom(3*time.Hour, feedShock(time.Hour, 6.5))
+	if l.pass(3 * time.Minute); l.paidOn("p") != 1000 {
+		t.Errorf("it was paid %d", l.paidOn("p"))
+	}
+}
+
+// Earlier rules let a policy that pays once move with keep. Only its old edition can pay a loss from before that.
+func TestAPolicyThatPaysOnceAndWasKeptIsAskedUnderItsOldEdition(t *testing.T) {
+	t.Parallel()
+	for _, isWatched := range []bool{false, true} {
+		r := newCarried(t, paysOnce)
+		p := oldPolicy("p", oldRevision(record.Create, -9*ledgerDay, endless, strings.Replace(oldTerms, "old", "new", 1), freshState))
+		p.Moves = []stream.Move{{At: founded.UnixMilli(), From: founded.UnixMilli(), Earlier: "keep", Template: "strike", Params: [][]byte{[]byte(oldTerms)}}}
+		r.alone, r.mind = false, func(kernel.Duty) conduct { return conduct{answer: strikeAt(-100)} }
+		if isWatched {
+			r.carry(watched(p))
+		} else {
+			r.carry(p)
+			r.ask("p", "latest")
+		}
+		if r.pass(3 * time.Minute); r.paidOn("p") != 1000 {
+			t.Errorf("it was paid %d; watched: %v", r.paidOn("p"), isWatched)
+		}
+	}
+}

@@ -138,3 +138,18 @@ func TestAWatchFindsTwoLesserLossesThatAreApartFromEachOther(t *testing.T) {
 		t.Errorf("the policy was paid %d", n.paid)
 	}
 }
+
+// Each aftershock is a little weaker than the last, so each hides all that follow it.
+func TestAWatchFindsARunOfHiddenLossesWithAFewClaimsForEach(t *testing.T) {
+	const losses = 40
+	var all []news
+	for i := range time.Duration(losses) {
+		all = append(all, news{50*day + 10*i*time.Hour, 50*day + 10*i*time.Hour, 99 - float64(i)})
+	}
+	n := newNewsroom(t, spannedClosure)
+	n.report(60, all...)
+	t.Logf("it took %d claims in an hour", n.claims)
+	if n.paid != 500 || n.claims > 6*losses {
+		t.Errorf("%d claims were paid %d", n.claims, n.paid)
+	}
+}
