@@ -152,10 +152,10 @@ func (b *Books) loadWatch(c *Contract, terms *contract.Terms, was *stream.Watch)
 	c.Watch.Class = c.asNewest().class()
 	w := cmp.Or(b.watchOf(c.asNewest()), &watch{Owner: c.Owner, Subject: c.Watch.Subject})
 	w.Claims.Opened = cmp.Or(w.Claims.Opened, was.Opened)
-	b.put(c.asNewest().memberKey(), member{
-		Every: was.Pace, Question: was.Claim, Began: was.Began, Award: was.Award, IsBehind: was.IsBehind, Unasked: was.Unasked,
-		Due:    effort{Sought: was.Sought, Misses: was.Misses, Rested: was.Rested},
-		Behind: effort{Sought: was.Behind.Sought, Misses: was.Behind.Misses, Rested: was.Behind.Rested},
+	began := contract.Span{First: was.Began, Last: was.Began}
+	b.put(c.asNewest().memberKey(), member{ // Earlier rules looked in other stretches, so the looks behind a finding start afresh.
+		Every: was.Pace, Question: was.Claim, Began: began, Award: was.Award, IsBehind: was.IsBehind,
+		Due: effort{Sought: contract.Span{First: was.Sought, Last: was.Sought}, Misses: was.Misses, Rested: was.Rested},
 	})
 	b.recount(w, was.Pace, +1)
 	if !w.HasFinding {
