@@ -35,20 +35,38 @@ func (c *Case) payOn(basis payout.Basis, ruling Ruling, reading *object) (payout
 // payTerms leave an aggregate deductible to the ledger.
 func (c *Case) payTerms(ruling Ruling, reading *object) payout.Terms {
 	t := c.template
-	return payout.Terms{Rations: t.RationsByState(), Pay: func(state []byte, due int64) (_ int64, err error) {
-		if t.pay == nil || t.HasDeductible() {
+	return payout.Terms{Rations: t.RationsByState(), Pay: func(state []byte, due int64) (int64, error) {
+		if t.HasDeductible() {
 			return due, nil
 		}
-		s := c.scopeOf(ruling.Terms, reading)
-		s.award = types.Int(due)
-		if t.PayReadsState() {
-			s.state, err = decode(t.state, state, MaxState)
-		}
-		if err != nil {
-			return 0, err
-		}
-		return t.pay.evalInt(s)
+		return c.runPay(ruling, reading, state, due)
 	}}
+}
+
+func (c *Case) runPay(ruling Ruling, reading *object, state []byte, due int64) (_ int64, err error) {
+	t := c.template
+	if t.pay == nil {
+		return due, nil
+	}
+	s := c.scopeOf(ruling.Terms, reading)
+	s.award = types.Int(due)
+	if t.PayReadsState() {
+		s.state, err = decode(t.state, state, MaxState)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return t.pay.evalInt(s)
+}
+
+// PayAsWritten returns the template's settle.pay for an answer, even if that spells out a deductible, or nil if the answer
+// settles nothing. It also reports whether it does spell one out. Results of earlier rules are checked by that.
+func (c *Case) PayAsWritten(ruling Ruling, a Answer) (pay func(state []byte, due int64) (int64, error), deducts bool, _ error) {
+	reading, err := c.readingOf(ruling, a)
+	if reading != nil {
+		pay = func(state []byte, due int64) (int64, error) { return c.runPay(ruling, reading, state, due) }
+	}
+	return pay, c.template.payAsDeductible() != nil, err
 }
 
 // Worth returns what a ledger counts of a ruling's award: the policy's share of it, or what a settle.pay that reads no state leaves.

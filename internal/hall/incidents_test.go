@@ -281,6 +281,48 @@ func TestALaterPartGetsWhatASureCountFindsUnderItsOwnTerms(t *testing.T) {
 	}
 }
 
+// The new terms divide the seats that are there, and those that are away could settle that. So they are waited for, but only until the patience is over.
+func TestNewTermsAndAnOutageTogetherVoidNoLaterPart(t *testing.T) {
+	t.Parallel()
+	l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"threshold":200,"payout":9000}}`)
+	l.claim("p", ledgerLasted(ledgerDay, 53))
+	l.mind = func(d kernel.Duty) conduct {
+		if d.To < 4 {
+			return conduct{answer: "no-model"}
+		}
+		return conduct{answer: ledgerLasted(3*ledgerDay, 200+min(int(d.To%3), 1))}
+	}
+	if q := l.await(l.ask("p", "later"), time.Hour); q == nil || q.Status != certificate.Final || q.Paid != 3000 {
+		t.Errorf("it is %s", ledgerTell(q))
+	}
+}
+
+// The later part's day lies across an amendment, and so is worth the less of two awards, on which all seats agree. As a part of the
+// first closure it has the earlier terms alone, under which 96 hours and 97 are a tier apart.
+func TestLiarsChooseNoAwardUnderAnyVersionInASpan(t *testing.T) {
+	t.Parallel()
+	for honest, want := range map[int]int64{96: 2000, 97: 4000} {
+		for draw := range 8 {
+			l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"threshold":90,"payout":100}}`)
+			l.run(time.Duration(draw) * time.Second)
+			l.mind = func(d kernel.Duty) conduct {
+				switch {
+				case ledgerIncident(d.Asker) == "first":
+					return conduct{answer: l.page(d)}
+				case d.To < 5:
+					return conduct{answer: lastedFromDay(2*ledgerDay, 96+97-honest)}
+				}
+				return conduct{answer: lastedFromDay(2*ledgerDay, honest)}
+			}
+			l.pages["first"] = ledgerLasted(ledgerDay, 53)
+			l.ask("p", "first")
+			if q := l.await(l.ask("p", "later"), time.Minute); q == nil || l.paidOn("p") != want {
+				t.Fatalf("at %d hours it has had %d, and the later part is %s", honest, l.paidOn("p"), ledgerTell(q))
+			}
+		}
+	}
+}
+
 // The correction changes nothing under the first part's terms, so the answer itself is borne out.
 func TestAnAppealCorrectsALaterPartUnderItsOwnTerms(t *testing.T) {
 	t.Parallel()

@@ -133,7 +133,7 @@ func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
 	seed := func(height uint64) (record.Digest, bool) { return seeds[height], seeds[height] != record.Digest{} }
 	older, known := rules < record.Rules, certificate.Context{Case: asked, Roster: d.RosterOf, Seal: seed}
 	if older {
-		err = certificate.VerifySeats(checkable, known)
+		err = cmp.Or(certificate.VerifySeats(checkable, known), checkOlderPayment(d.Whole(), q, rules, asked))
 	} else {
 		err = certificate.Verify(q, known)
 	}

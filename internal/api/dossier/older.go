@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/strictjson"
 	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
@@ -38,6 +39,26 @@ func decode(encoded []byte) (q *certificate.Question, rules int, checkable []cer
 	}
 	return certificate.Carry(was), votesReadableFrom - 1, nil, nil
 }
+
+// checkOlderPayment holds a final record of rules 4 to the payment that those rules gave.
+func checkOlderPayment(encoded []byte, q *certificate.Question, rules int, asked *contract.Case) error {
+	if rules != paidByIncidentsUnder || q.Status != certificate.Final {
+		return nil
+	}
+	t, ruling := asked.Template(), q.Outcome().Ruling
+	answer, err := t.ParseResult(q.Outcome().Answer)
+	if err != nil {
+		return err
+	}
+	pay, deducts, err := asked.PayAsWritten(ruling, answer)
+	if err != nil {
+		return err
+	}
+	return legacy.CheckPayment6(encoded, ruling.Award, legacy.PayTerms{Once: t.Sole(), Stateful: t.PayReadsState(), Deducts: deducts, Pay: pay})
+}
+
+// paidByIncidentsUnder is the version of the rules whose records have a basis, and no ledger.
+const paidByIncidentsUnder = 4
 
 // seatsCheckableFrom is the first version of the rules that drew seats, and had them commit, as these do.
 const seatsCheckableFrom = 4

@@ -40,7 +40,7 @@ type question5 struct {
 	Since                  stream.Moment
 	Windows                [2]stream.Moment
 	Bound                  record.Binding
-	Basis                  skipped
+	Basis                  kept
 	Paid                   int64
 	Note                   string
 	Cause                  uint8
