@@ -115,6 +115,13 @@ func (h hearing) undecided() Note {
 // Rule returns the ruling on a vote. old is the one that stands, in an appeal against a report that a sure count has seen,
 // and otherwise nil. If it is not patient it waits only where it could not even bound the award.
 func Rule(vote []Voice, form Form, terms Terms, old *Ruling, patient bool) Ruling {
+	if old != nil && form.anyReports(vote, form.vaguerThan(old.Answer)) {
+		return ruleVaguer(vote, form, terms, old, patient)
+	}
+	return rule(vote, form, terms, old, patient)
+}
+
+func rule(vote []Voice, form Form, terms Terms, old *Ruling, patient bool) Ruling {
 	h := form.hear(vote, old, make([]Voice, 0, usualSites))
 	if len(h.filled) < h.quorum {
 		return without(Nothing)
@@ -187,9 +194,9 @@ func (h hearing) worthWaiting(r Ruling, terms Terms, payable bool) bool {
 		return true
 	}
 	if r.Low == r.High {
-		return false
+		return r.Low == 0 && slices.ContainsFunc(degrees[:], h.awaitsDate)
 	}
-	if h.combines() || !h.backed {
+	if h.combines() || !h.backed || slices.ContainsFunc(degrees[:], h.mayBeDated) {
 		return true
 	}
 	hope := h.cautious(terms, asWanted)
