@@ -22,9 +22,9 @@ CHECKS = {
     "Z11": "an answer of too early bars no new claim",
     "Z13": "an appeal's key with another reason gets 409",
     "Z14": "a holder's appeals are its own, and an appellant cannot ask",
-    "Z17": "a later part of an incident has the terms of its first",
+    "Z17": "a later part has the better of its own terms and its first part's",
     "Z18": "what only a later limit withheld is due again",
-    "Z19": "a closure at an incident's edge is paid least, and once",
+    "Z19": "of closures within the hours of each other, the best that are apart are paid",
     "Z20": "nothing is paid in advance, and a proof holds the policy's dates",
     "Z21": "a policy that pays once pays no difference",
     "Z22": "a policy that pays every time does",
@@ -34,7 +34,7 @@ CHECKS = {
     "Z32": "a template's versions are its publisher's, and never change",
     "Z33": "a move cannot change how a policy pays",
     "Z34": "after keep, only the old edition judges an earlier incident",
-    "Z35": "an offered edition supplies no earlier terms",
+    "Z35": "what an offered edition finds counts like any other loss",
     "Z36": "a proposed move waits for every claimant",
     "Z37": "a retired version gets no policy",
     "Z38": "a filter picks just the caller's policies that meet it",
@@ -71,7 +71,7 @@ CHECKS = {
 ACCEPTED, ANSWERED, OPEN = {"accepted"}, {"accepted", "final"}, {"pending", "accepted"}
 ALWAYS = {"id", "contract", "owner", "template", "asked_at", "app", "key", "args", "tokens"}
 NEEDS = {"pending": set(), "accepted": {"position", "answer"}, "final": {"position", "answer", "ended_at", "terms"}, "undetermined": {"ended_at", "terms"}}
-ONLY_IN = {"answer": ANSWERED, "ranges": ANSWERED, "award": ANSWERED, "paid": {"final"}, "disputed": ACCEPTED, "appealable_until": ACCEPTED, "windows": ACCEPTED,
+ONLY_IN = {"answer": ANSWERED, "ranges": ANSWERED, "award": ANSWERED, "paid": {"final"}, "outcome": set(ENDED), "disputed": ACCEPTED, "appealable_until": ACCEPTED, "windows": ACCEPTED,
            "parked": OPEN, "waits_behind": OPEN, "ended_at": set(ENDED), "proof": set(ENDED)}
 BAD_LUCK = 1e-6
 

@@ -10,18 +10,18 @@ LAG = 4  # seconds after a change by which an incident surely begins under it
 
 
 class Terms(Script):
-    async def later_part(self, keep: bool) -> None:
-        """An incident is paid, its terms are raised tenfold, and then its greater part begins."""
+    async def later_part(self, payout: int, total: int, keep: bool = False) -> None:
+        """A loss is paid 500, the payout is changed, and then a greater part begins. That has the better of the first part's terms and its own."""
         contract, new = await self.scripted("port_parts", limit=1000, askers=[]), self.other_sites()
         await self.tell(book.closure(now() - 60, 55), "first")
         await self.pays("Z17", 500, contract, "first")
         if keep:
             await self.move(contract, new, earlier="keep")
-        await self.change("Z17", contract, "amendments", params={"payout": 5000, "limit": 10000})
+        await self.change("Z17", contract, "amendments", params={"payout": payout, "limit": 2 * payout})
         await asyncio.sleep(LAG)
         await self.tell_apart(main := book.closure(now() - 1, 110), "main", dict.fromkeys(self.sites + new, main))
-        await (self.ask(contract, "main", "acme") if keep else self.pays("Z17", 500, contract, "main", "earlier_terms"))
-        self.owes("Z34" if keep else "Z17", contract, 1000)
+        await (self.ask(contract, "main", "acme") if keep else self.pays("Z17", total - 500, contract, "main", "earlier_terms" if payout < 500 else ""))
+        self.owes("Z34" if keep else "Z17", contract, total)
 
     async def due_again(self) -> None:
         """A lowered limit cuts a payment, and the incident then turns out to have begun before that."""
@@ -33,21 +33,21 @@ class Terms(Script):
             await self.pays("Z18", paid, contract)
 
     async def neighbours(self, *claims: tuple[str, int, int, int]) -> None:
-        """Each claim has a name, the hour at which its closure begins, how many that lasts, and what is due. An incident is 72 hours, with 12 of give."""
+        """Each claim has a name, the hour at which its closure begins, how many that lasts, and what is due. Two losses within 72 hours are never both paid."""
         contract = await self.scripted("port")
         for name, hour, hours, paid in claims:
             await self.tell(book.closure(self.began + 3600 * hour, hours), name)
             await self.pays("Z19", paid, contract, name)
 
     async def offered(self) -> None:
-        """Only offered sites report a first part within the cover. That does not cover a greater part after its end."""
+        """Only offered sites report a first part within the cover. A finding counts under any edition, so a greater part after its end is covered too."""
         contract, new = await self.scripted("port", cover={"from": iso(now() - 400 * DAY), "until": iso(self.began + DAY)}), self.other_sites()
         await self.tell_apart(book.OPEN, "first", dict.fromkeys(self.sites, book.OPEN), "@1")
         await self.tell_apart(first := book.closure(self.began, 55), "first", dict.fromkeys(new, first))
         await self.tell_apart(main := book.closure(self.began + 2 * DAY, 110), "main", dict.fromkeys(self.sites + new, main))
         await self.move(contract, new)
         await self.pays("Z35", 500, contract, "first")
-        await self.pays("Z35", 0, contract, "main")
+        await self.pays("Z35", 500, contract, "main")
 
     async def sponsored(self) -> None:
         """A holder asks through a sponsor, which gains no say on the policy."""
@@ -232,11 +232,13 @@ class Terms(Script):
 
 
 KINDS = {
-    "later part": lambda t: t.later_part(False),
-    "later part, after keep": lambda t: t.later_part(True),
+    "later part, after a cut": lambda t: t.later_part(50, 1000),
+    "later part, after a raise": lambda t: t.later_part(5000, 10000),
+    "later part, after keep": lambda t: t.later_part(50, 1000, keep=True),
     "due again": Terms.due_again,
     "between two incidents": lambda t: t.neighbours(("lesser", 0, 55, 500), ("greater", 100, 110, 1000), ("between", 50, 110, 0)),
-    "carried out of an incident": lambda t: t.neighbours(("first", 0, 55, 500), ("edge", 71, 110, 500), ("edge", 80, 110, 0), ("edge", 90, 110, 500)),
+    "carried out of an incident": lambda t: t.neighbours(("first", 0, 55, 500), ("edge", 71, 110, 500), ("edge", 80, 110, 500), ("edge", 90, 110, 0)),
+    "a chain, from its middle": lambda t: t.neighbours(("middle", 60, 55, 500), ("last", 120, 55, 0), ("first", 0, 55, 500)),
     "offered": Terms.offered,
     "sponsored": Terms.sponsored,
     "kept": Terms.kept,

@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
 // Findings are what one checker hands on.
@@ -23,8 +25,8 @@ type Outcome struct {
 	Position           uint64
 	Final              bool
 	Award, Paid        int64
-	Began              int64 // of its incident, in Unix seconds; 0 if its answer does not say
-	Captured           bool  // liars passed its first answer by themselves
+	Began              world.Span // of its loss; zero if its answer does not say
+	Captured           bool       // liars passed its first answer by themselves
 
 	AcceptedAt, EndedAt uint64 // heights
 	ReadAt              uint64 // if it has not ended, a height that the log had passed when its record was read

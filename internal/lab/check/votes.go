@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
 // An examination reads one ended question's record.
@@ -20,7 +21,7 @@ type examination struct {
 
 // A finding is what the checks across questions need from a record's answers.
 type finding struct {
-	began    int64
+	began    world.Span
 	captured bool
 }
 

@@ -6,6 +6,7 @@ import (
 )
 
 // countPayments holds what each policy paid for each incident against the largest award on it.
+// The world's incidents at one place are more than any example's hours apart, so a policy owes the sum of those, up to its limit.
 func (r *Report) countPayments(rows []row) {
 	type loss struct {
 		policy   *traffic.Policy
