@@ -100,6 +100,13 @@ func (o *outlook) cuts(template *contract.Template, hidden contract.Hidden, find
 		if !e.Joined && slices.ContainsFunc(hidden.Edges, lendsAcross) {
 			cuts = append(cuts, e.Lo+o.within+1)
 		}
+		for _, other := range o.Near(e.Lo, e.Hi) { // Its hours may begin or end within this loss's tolerance.
+			for _, edge := range []int64{other.Lo - o.within, other.Hi + o.within + 1} {
+				if e.Lo-o.tolerance < edge && edge <= e.Hi+o.tolerance {
+					cuts = append(cuts, edge)
+				}
+			}
+		}
 	}
 	for i, cut := range cuts {
 		cuts[i] = template.RoundUp(min(max(cut, hidden.First), hidden.Last+1))

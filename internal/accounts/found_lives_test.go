@@ -62,3 +62,8 @@ func TestAWatchIsPaidWhatRepeatedClaimsOnAChainWouldAdd(t *testing.T) {
 		{At: 190, Do: "move", Earlier: "keep", Payout: 10, Agreed: true}, loss(250, 6),
 	}}.wantToKeep(t, "watch")
 }
+
+// The second is within 72 hours of the first, and the third is not. Those two are within the tolerance of each other.
+func TestALossHidesNoOtherFromAWatchAcrossTheEndOfAnothersHours(t *testing.T) {
+	life{Steps: []step{loss(101, 4), loss(172, 4), loss(181, 4)}}.wantToKeep(t, "watch")
+}

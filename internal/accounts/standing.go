@@ -45,11 +45,13 @@ func (b *Books) outlookOf(c *Contract, around contract.Span) *outlook {
 
 func (o *outlook) work() time.Duration { return time.Duration(o.rows)*shelfWork + ledgerWork(o.Ledger) }
 
-// has reports whether it has a loss that is as great as an entry, under the same terms, and whose time passes a test.
+// has reports whether it has a loss that serves for an entry: one that is as great, under the same terms,
+// whose time passes a test, and that is apart from every loss that the entry is apart from.
 func (o *outlook) has(e ledger.Entry, isInTime func(known ledger.Entry) bool) bool {
 	return slices.ContainsFunc(o.Near(e.Lo, e.Hi), func(known ledger.Entry) bool {
 		isAsGreat := known.Value.Award >= e.Value.Award && known.Value.Worth >= e.Value.Worth
-		return isAsGreat && known.First == e.First && known.Last == e.Last && isInTime(known)
+		isApart := func(other ledger.Entry) bool { return other.Hi+o.within < e.Lo || e.Hi+o.within < other.Lo }
+		return isAsGreat && known.First == e.First && known.Last == e.Last && isInTime(known) && !slices.ContainsFunc(o.Near(known.Lo, known.Hi), isApart)
 	})
 }
 
