@@ -148,9 +148,7 @@ func newOfferedDeductible(t *testing.T) removal {
 		"paid > 0 ? state.claims + 1 : state.claims", "state.claims + award")
 	r.must("payer", record.Renew, "p", `{"ends":"+300d"}`)
 	r.skipTo(50 * ledgerDay)
-	for _, app := range []string{"payer", "claimant"} {
-		r.must(app, record.Move, "p", `{"params":{"feed":"new"},"propose":true}`)
-	}
+	r.must("payer", record.Move, "p", `{"params":{"feed":"new"}}`)
 	return r
 }
 
