@@ -120,7 +120,7 @@ func (o *outlook) cuts(template *contract.Template, hidden contract.Hidden, find
 func (o *outlook) mayBeHidden(e ledger.Entry) bool {
 	return o.lacks(e) && !o.has(e, func(known ledger.Entry) bool {
 		own := contract.Span{First: known.Lo, Last: known.Hi}
-		return !known.Joined && !isVague(own) && own.Holds(contract.Span{First: e.Hi, Last: e.Hi}, o.tolerance)
+		return !known.Joined && !own.Vague() && own.Holds(contract.Span{First: e.Hi, Last: e.Hi}, o.tolerance)
 	})
 }
 
@@ -135,5 +135,3 @@ func (o *outlook) freshStarts(s contract.Span) []int64 {
 	}
 	return starts
 }
-
-func isVague(s contract.Span) bool { return s.Last-s.First > 50*3600 }

@@ -52,6 +52,7 @@ func (w *weighing) start(c *Case, vote Vote, p panel) bool {
 			w.numbers, w.form.Numbers = append(w.numbers, i), append(w.form.Numbers, r.combination)
 		}
 	}
+	w.form.When = 1 + slices.Index(w.numbers, t.dating())
 	statements := vote.statements()
 	for _, a := range statements {
 		a, err := t.adopt(a)
