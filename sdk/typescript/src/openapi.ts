@@ -1526,7 +1526,7 @@ export interface components {
              */
             award: number;
             /**
-             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, what is owed turns on exactly when an incident began, or an appeal of another claim refuted its report after its last review.
+             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, or an appeal of another claim refuted its report after its last review. Only results of rules 4 have beginning_in_doubt, which is now a note.
              * @enum {string}
              */
             cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "beginning_in_doubt" | "refuted";
@@ -2022,7 +2022,7 @@ export interface components {
              */
             award: number;
             /**
-             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, what is owed turns on exactly when an incident began, or an appeal of another claim refuted its report after its last review.
+             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, or an appeal of another claim refuted its report after its last review. Only results of rules 4 have beginning_in_doubt, which is now a note.
              * @enum {string}
              */
             cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "beginning_in_doubt" | "refuted";
