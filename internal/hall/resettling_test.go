@@ -111,3 +111,13 @@ func TestAPartOutOfReachOfTheFirstMovesNoCharge(t *testing.T) {
 	r.tryEach(longStrikeAt(750), longStrikeAt(719), longStrikeAt(815), longStrikeAt(1000))
 	r.wantInAll(20000)
 }
+
+// The last strike takes the place of the one at hour 800 in the renewal's limit. That frees the one at hour 750 to be paid by the period before.
+// The template's own sum then has the renewal pay more than its limit, which its state cannot hold.
+func TestAStateThatCannotHoldAPaymentVoidsNoLoss(t *testing.T) {
+	r := newRenewed(t, "state: {claims: {", "state: {left: {type: int, min: 0, initial: params.cover}, claims: {", "settle: {state: {", "settle: {state: {left: state.left - paid, ")
+	r.tryEach(strikeAt(700), longStrikeAt(800), longStrikeAt(750))
+	r.wantInAll(11000)
+	r.try(1, longStrikeAt(1000))
+	r.wantInAll(20000)
+}
