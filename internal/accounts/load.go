@@ -114,17 +114,14 @@ func (b *Books) loadPolicy(p *stream.Policy) error {
 		return err
 	}
 	c.loadPeriods(template.parsed, b.Now.Unix)
-	b.loadResults(c, p)
-	if n := len(p.Results); n > 0 && template.parsed.Sole() && !p.IsRefined {
-		last := p.Results[n-1]
-		b.noteProvisional(c.ID, provisional{Ruling: contract.Ruling{Award: last.Award, Terms: last.Revision, Note: last.Note}, Args: last.Args, Answer: last.Answer})
-	}
+	isWhole := b.loadResults(c, p)
 	if p.Watch != nil {
 		if refusal := b.loadWatch(c, terms, p.Watch); refusal != nil {
 			return refusal
 		}
 	}
-	b.noteOutdated(c, p.Unsettled)
+	b.noteOutdated(c, p.Unsettled || !isWhole)
+	b.dropStaleProposal(c)
 	b.index(c, topicOf(c.Owner, template, terms))
 	b.store(c)
 	b.retire(c)

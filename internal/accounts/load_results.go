@@ -1,91 +1,125 @@
 package accounts
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/rules/ledger"
 	"github.com/tallyhall/tallyhall/internal/rules/payout"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
-// A replayed is a final result of earlier rules.
-type replayed struct {
-	Ask   *Ask // with its Case, and when it was Seen
-	Found contract.Ruled
+// An upgrade fills each ledger from its policy's final results, which are sealed, and not from the tallies that earlier
+// rules kept. Each result is entered once, in its order. It counts for the award that it shows, and never for more.
+
+// loadResults gives a policy what it has been awarded. It reports whether it could read every result that was paid.
+func (b *Books) loadResults(c *Contract, p *stream.Policy) (isWhole bool) {
+	switch template := b.Template(c.Template).parsed; {
+	case template.PaysByIncident():
+		return b.replay(c, p.Results, p.Arrears)
+	case template.Sole() && p.Sole != nil:
+		c.Had = &payout.Tally{Awarded: p.Sole.Award}
+		for _, r := range p.Results {
+			c.Had.Paid = plus(c.Had.Paid, r.Paid)
+		}
+		c.Had.Owed = plus(c.Had.Paid, p.Sole.Withheld)
+		b.loadProvisional(p)
+	}
+	return true
 }
 
-// replay fills the ledger of a policy that an upgrade carries, from its final results in their order. Each revision must have
-// its limit, and the money that was paid under it. It returns what the policy now owes in all, and what it has paid. The caller stores it.
-func (b *Books) replay(c *Contract, results []replayed) (owed, paid int64) {
-	l := b.ledgerOf(c)
+// replay counts arrears as paid, since their payer was told to settle them. The caller stores the policy.
+func (b *Books) replay(c *Contract, results []stream.Result, arrears int64) (isWhole bool) {
+	l, paid, last := b.ledgerOf(c), make([]int64, len(c.History)), 0
+	isWhole = true
 	for _, r := range results {
-		f, _, _ := b.lossOn(c, r.Ask, r.Found) // Terms that fail count for nothing.
+		f, err := b.lossOfResult(c, r)
+		if r.Paid > 0 && len(l.EntriesOf(f)) == 0 {
+			f, isWhole = b.asPaid(c, l, f, r), isWhole && err == nil
+		}
 		l.Claim(f)
+		paid[r.Revision], last = plus(paid[r.Revision], r.Paid), r.Revision
 	}
-	byRevision := make([]int64, len(c.History))
-	for i, r := range c.History {
-		byRevision[i] = r.Paid
-	}
+	paid[last] = plus(paid[last], arrears)
 	if !b.paysByThePiece(c) { // Such a ledger counts the awards that settle.pay has been given, and not the money.
-		l.Carry(byRevision, b.Now.Unix/1000)
+		l.Carry(paid, b.Now.Unix/1000)
 	}
 	if l.Longest > 0 || l.Paid > 0 {
 		b.keepLedger(c, l)
 	}
-	return l.Owed, l.Paid
+	return isWhole
 }
 
-// loadResults gives a policy what it has been awarded.
-func (b *Books) loadResults(c *Contract, p *stream.Policy) {
-	template := b.Template(c.Template).parsed
-	if template.Sole() && len(p.Incidents) > 0 {
-		c.Had = c.soleTally(p.Incidents[0])
+// lossOfResult returns a result as a ledger takes it. Under any other version that could count, it is worth what they award its answer, up to its own award.
+func (b *Books) lossOfResult(c *Contract, r stream.Result) (ledger.Finding, error) {
+	template := b.Template(r.Template).parsed
+	answer, err := template.ParseResult(r.Answer)
+	if err != nil {
+		return ledger.Finding{}, err
 	}
-	if !template.PaysByIncident() {
-		return
+	// A result does not say when its loss was first seen reported, which is seldom long after the question.
+	ask := &Ask{Contract: c.ID, Unix: r.AskedAt, Seen: r.AskedAt, Version: len(c.History), Edition: c.Edition(c.movesBefore(r))}
+	ask.Args = r.Args
+	if ask.Case, err = c.Case(template, ask); err != nil {
+		return ledger.Finding{}, err
 	}
-	var results []replayed
-	for _, r := range p.Results {
-		if one, ok := b.replayedOf(c, r); ok {
-			results = append(results, one)
+	found := contract.Ruled{Answer: answer, Shown: answer, Began: template.Span(answer), Ruling: contract.Ruling{Award: r.Award, Terms: r.Revision}}
+	for _, earlier := range ask.Case.Earlier(answer) {
+		if earlier.Terms != r.Revision {
+			found.Earlier = append(found.Earlier, contract.Ruling{Award: min(earlier.Award, r.Award), Terms: earlier.Terms})
 		}
 	}
-	b.replay(c, results)
+	f, _, err := b.lossOn(c, ask, found)
+	return f, err
 }
 
-// soleTally returns what a policy that pays once has had.
-func (c *Contract) soleTally(in stream.Incident) *payout.Tally {
-	had := new(payout.Tally)
-	if in.Payments != nil {
-		for _, s := range in.Payments.Portions {
-			*had = had.With(payout.Payment{Due: s.Had.Awarded, Owed: s.Had.Owed, Paid: s.Had.Paid})
-		}
-		return had
+// movesBefore returns the edition that a result was asked under: the one that it names, or else the newest at that time.
+func (c *Contract) movesBefore(r stream.Result) (moves int) {
+	if _, named := cutEdition(r.Args); named != nil {
+		e, _ := c.editionFor(r.Args) // It may have been replaced since.
+		return e.Moves
 	}
-	for _, r := range c.History {
-		had.Paid = plus(had.Paid, r.Paid)
+	for moves < len(c.Moves) && (c.Moves[moves].At <= r.AskedAt || c.Moves[moves].Template != r.Template) {
+		moves++
 	}
-	had.Awarded, had.Owed = in.Award, had.Paid
-	for _, w := range in.Withheld {
-		had.Owed = plus(had.Owed, w.Sum)
-	}
-	return had
-}
-
-// replayedOf takes a result to have been asked under the latest edition that has its template.
-func (b *Books) replayedOf(c *Contract, r stream.Result) (_ replayed, ok bool) {
-	moves := len(c.Moves)
-	for moves > 0 && c.Under(c.Edition(moves)).Template != r.Template {
+	for moves > 0 && c.Under(c.Edition(moves)).Template != r.Template { // It was asked in the block of a move, and before it.
 		moves--
 	}
-	template := b.Template(r.Template).parsed
-	ask := &Ask{Contract: c.ID, Unix: b.Now.Unix, Version: len(c.History), Edition: c.Edition(moves)}
-	ask.Args = r.Args
-	answer, err := template.ParseResult(r.Answer)
-	if err != nil || r.Revision < 0 || r.Revision >= len(c.History) || strings.Contains(r.Note, payout.NewEdition) {
-		return replayed{}, false
+	return moves
+}
+
+// asPaid mends a finding that was paid, and that today's rules would not count. It takes any edition's word, and then, if it must,
+// only the part of the span that the paying version covers. If the ledger lacked the loss, it could be paid again once a surplus is forgiven.
+func (b *Books) asPaid(c *Contract, l *ledger.Ledger, f ledger.Finding, r stream.Result) ledger.Finding {
+	f.Judges = nil
+	if len(l.EntriesOf(f)) > 0 {
+		return f
 	}
-	ask.Case, err = c.Case(template, ask)
-	found := contract.Ruled{Answer: answer, Shown: answer, Began: template.Span(answer), Ruling: contract.Ruling{Award: r.Award, Terms: r.Revision}}
-	return replayed{Ask: ask, Found: found}, err == nil
+	template := b.Template(c.Template)
+	cover, beginningFrom := c.Covers(template, len(c.History))[r.Revision], c.beginnings(template.parsed)
+	f.Lo, f.Hi = max(f.Lo, beginningFrom(cover.From)), min(f.Hi, beginningFrom(cover.Until)-1)
+	if f.Lo > f.Hi {
+		return ledger.Finding{}
+	}
+	return f
+}
+
+// Balance returns how much more a policy that pays by the incident owes than it has paid. That is 0, but for one
+// that earlier rules paid. Later claims bring what is owed, and a surplus counts against the losses from before the upgrade.
+func (c *Contract) Balance() int64 {
+	if c.Ledger == nil {
+		return 0
+	}
+	return c.Ledger.Owed - c.Ledger.Paid
+}
+
+// loadProvisional notes the one award of a policy that pays once, if earlier rules gave it on bounds.
+func (b *Books) loadProvisional(p *stream.Policy) {
+	for _, r := range slices.Backward(p.Results) {
+		if !p.IsRefined && (r.Paid > 0 || !strings.Contains(r.Note, payout.AlreadyPaid)) {
+			b.noteProvisional(p.ID, provisional{Ruling: contract.Ruling{Award: r.Award, Terms: r.Revision, Note: r.Note}, Args: r.Args, Answer: r.Answer})
+			return
+		}
+	}
 }

@@ -135,6 +135,9 @@ func describeBook(w io.Writer, r *upgrade.Report) {
 		note(c.Fault != "", fmt.Sprintf("These should be moved from %s: %s", c.Template, c.Fault), "")
 		note(c.Owed > 0, "These are owed arrears, which no result will pay", fmt.Sprint(": ", c.Owed))
 		note(c.MayBeOwed, "These may be owed more, which only a question under the old rules can work out", "")
+		note(c.OwedMore > 0, "These owe more by the new rules than they have paid. The next claims bring it, even repeated ones", fmt.Sprint(": ", c.OwedMore))
+		note(c.PaidMore > 0, "These have paid more than they owe by the new rules. Nothing is taken back, but it counts against their earlier losses and their limit", fmt.Sprint(": ", c.PaidMore))
+		note(c.MovedThePast, "A move changed the limit or the aggregate deductible of these after their cover had begun. The newest now counts for the whole time", "")
 	}
 	for _, heading := range slices.Sorted(maps.Keys(policies)) {
 		fmt.Fprintf(w, "%s.\n  %s\n", explain.Safe(heading), strings.Join(policies[heading], "\n  "))

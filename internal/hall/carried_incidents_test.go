@@ -9,15 +9,13 @@ import (
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
-// settled adds to a policy an incident, and the result that began it.
+// settled adds a final result to a policy.
 func settled(p *stream.Policy, began time.Duration, r stream.Result) *stream.Policy {
-	at := founded.Add(began).Unix()
+	r.Template, r.Args, r.AskedAt = "strike", []byte(`{"incident":"by-hand"}`), founded.Add(20*ledgerDay).UnixMilli()
 	if began == endless { // It pays once.
-		at = 0
+		p.Sole = &stream.Sole{Award: r.Award}
 	}
-	only := stream.Beginnings{Anchor: at, First: at, Last: at}
-	r.Template, r.Args = "strike", []byte(`{"incident":"by-hand"}`)
-	p.Incidents, p.Results = append(p.Incidents, stream.Incident{Beginnings: only, Early: only, Late: only, Award: r.Award}), append(p.Results, r)
+	p.Results = append(p.Results, r)
 	return p
 }
 
@@ -70,31 +68,16 @@ func TestACarriedPolicyWithArrearsGetsWhatALaterLimitWithheld(t *testing.T) {
 	}
 }
 
-// In one world the arrears are the first loss's, which lacks 400. In another they are the second's, and the first lacks 900. Rules 2 kept the same of both.
-func TestArrearsThatMayBeEitherIncidentsPayNeitherAndSayWhy(t *testing.T) {
+// Rules 2 did not say whose the arrears are. They count as paid, so the two losses never get more than they are owed in all.
+func TestArrearsThatMayBeEitherIncidentsArePaidOnce(t *testing.T) {
 	t.Parallel()
 	r, p := newCarried(t), settled(cutPolicy(), 200*time.Hour, stream.Result{Revision: 1, Answer: []byte(strikeAt(200)), Award: 1000})
 	p.Arrears = 500
 	r.carry(p)
 	r.skipTo(30 * ledgerDay)
 	r.wantPaid(1, -20, 0)
-	r.wantTold(r.tryClaim("p", strikeAt(-30)), "kept no note of what it was paid")
+	r.wantPaid(1, -30, 400)
 	r.wantPaid(1, -150, 1000)
-}
-
-func TestAResultBetweenTwoIncidentsIsTracedToTheOneThatItJoined(t *testing.T) {
-	t.Parallel()
-	r, p := newCarried(t), settled(cutPolicy(), 53*time.Hour, stream.Result{Revision: 1, Answer: []byte(strikeAt(53)), Award: 200})
-	p.Results[0].Award = 500
-	for _, hour := range []time.Duration{51, 100} { // The first joined the incident that had had more.
-		p.Results = append(p.Results, stream.Result{Template: "strike", Revision: 1, Answer: []byte(strikeAt(hour)), Award: 1000, Note: "paid_difference"})
-		in := &p.Incidents[hour/100]
-		in.Award, in.Last = 1000, founded.Add(hour*time.Hour).Unix()
-		in.Early, in.Late = in.Beginnings, in.Beginnings
-	}
-	r.carry(p)
-	r.skipTo(30 * ledgerDay)
-	r.wantPaid(1, -30, 900)
 }
 
 func withPaid(r stream.Revision, paid int64) stream.Revision {
@@ -131,35 +114,4 @@ func TestASolePaymentOnBoundsGetsItsRest(t *testing.T) {
 	if r.pass(time.Minute); r.paidOn("watched") != 900 {
 		t.Errorf("the watch was paid %d", r.paidOn("watched"))
 	}
-}
-
-// Rules 1 settled hours 0 and 72 as one incident, and let hour 75 join it, from within twice the tolerance. Format 1 kept no note of that.
-func TestABeginningThatJoinedAnIncidentUnderRules1IsNotPaidAgain(t *testing.T) {
-	t.Parallel()
-	r, p := newCarried(t), settled(oldPolicy("p"), 0, stream.Result{Answer: []byte(strikeAt(0)), Award: 1000, Paid: 1000})
-	in := &p.Incidents[0]
-	in.Last, in.Loose = founded.Add(72*time.Hour).Unix(), true
-	in.Early, in.Late, in.Edges[1] = in.Beginnings, in.Beginnings, in.Award
-	r.carry(p)
-	r.skipTo(30 * ledgerDay)
-	if q := r.claim("p", strikeAt(75)); q.Paid != 0 {
-		t.Errorf("the incident was paid %d again", q.Paid)
-	}
-	r.wantPaid(1, 100, 1000)
-}
-
-// Rules 3 settled hours 0, 71 and 80 as one incident, and then took a move to a tolerance that would not have.
-func TestAMoveOfRules3ToATighterTolerancePaysNothingAgain(t *testing.T) {
-	t.Parallel()
-	r, p := newCarried(t, []string{"{within: 2h}", "{within: 12h}"}), settled(oldPolicy("p"), 0, stream.Result{Answer: []byte(strikeAt(0)), Award: 1000, Paid: 1000})
-	r.publish(2)
-	p.Template, p.Moves = "strike@2", []stream.Move{{Earlier: "replace", Template: "strike"}}
-	in := &p.Incidents[0]
-	in.Last = founded.Add(80 * time.Hour).Unix()
-	in.Early, in.Late = in.Beginnings, in.Beginnings
-	r.carry(p)
-	r.skipTo(30 * ledgerDay)
-	r.wantPaid(2, 80, 0)
-	r.wantPaid(2, 81, 0)
-	r.wantPaid(2, 90, 1000)
 }

@@ -48,7 +48,7 @@ func (r *Report) MustClose() bool { return r.canClose && !r.Closed }
 // longestClosure is how long after a trial the old log may still be running with its APIs closed.
 const longestClosure = 6 * time.Hour
 
-// A Concern is a policy that its owner should move to another template.
+// A Concern is a policy that its owner must know about. Most should be moved to another template.
 type Concern struct {
 	Policy       string `json:"policy"`
 	Owner        string `json:"owner"`
@@ -58,6 +58,11 @@ type Concern struct {
 	Fault        string `json:"fault,omitempty"`       // of the example or the recipe that its template was made from
 	Owed         int64  `json:"owed,omitempty"`        // arrears, which no result will pay any more
 	MayBeOwed    bool   `json:"may_be_owed,omitempty"` // what only a further question under the old rules could work out
+
+	// These say how a policy that pays by the incident stands by today's rules, after all its results so far.
+	OwedMore     int64 `json:"owed_more,omitempty"`      // than it has paid; later claims bring that, even repeated ones
+	PaidMore     int64 `json:"paid_more,omitempty"`      // than it owes; that counts against its earlier losses, and its period's limit
+	MovedThePast bool  `json:"moved_the_past,omitempty"` // a move changed a limit or a deductible whose cover had begun, and the newest now counts for all of it
 }
 
 func newReport(old *source) *Report {
@@ -93,7 +98,11 @@ func (r *Report) addPolicy(p *stream.Policy, books *accounts.Books) {
 	if books.Held(p.ID) {
 		r.Quarantined = append(r.Quarantined, p.ID)
 	}
-	c := Concern{NeedsMove: books.NeedsMove(books.Peek(p.ID)), Fault: r.faults[p.Template], Owed: p.Arrears, MayBeOwed: p.Unsettled}
+	policy := books.Peek(p.ID)
+	c := Concern{
+		NeedsMove: books.NeedsMove(policy), Fault: r.faults[p.Template], Owed: p.Arrears, MayBeOwed: p.Unsettled,
+		OwedMore: max(policy.Balance(), 0), PaidMore: max(-policy.Balance(), 0), MovedThePast: books.MovedThePast(policy),
+	}
 	if c != (Concern{}) {
 		c.Policy, c.Owner, c.Template, c.HasClaimants = p.ID, p.Owner, p.Template, p.Holder != nil || len(p.Askers) > 0
 		r.Concerns = append(r.Concerns, c)

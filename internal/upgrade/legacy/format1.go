@@ -24,18 +24,6 @@ func Level(format int, stored []byte) ([]byte, error) {
 	return bytes.Join([][]byte{record.Encode(total), leaves}, make([]byte, len(record.Digest{}))), err
 }
 
-// complete fills in an event of format 1, whose beginnings were never in doubt. It did not note which of
-// them had been paid what, so each end that a beginning has moved is taken to have had the whole award.
-func (e *event) complete() {
-	e.Early = stream.Beginnings{Anchor: e.Anchor, First: e.First, Last: e.Last}
-	e.Late = e.Early
-	for end, began := range [...]int64{e.First, e.Last} {
-		if began != e.Anchor {
-			e.Edges[end] = e.Award
-		}
-	}
-}
-
 // A claim is what format 1 had in place of a [member]. Its watches kept their pace until they stopped.
 type claim struct {
 	_            struct{} `cbor:",toarray"`

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -212,7 +211,7 @@ func (c *Checkpoint) hold(content *sequence, stored storedQuestion) {
 	}
 }
 
-// Count must be given every result before [Checkpoint.Stream]. Only they say what was paid for each incident, and under each version of a policy.
+// Count must be given every result before [Checkpoint.Stream]. Only they say which losses a policy has had, and what each was paid.
 func (c *Checkpoint) Count(r *record.Result) {
 	if c.format == Format1 {
 		c.counts.of(r.Contract).asked++
@@ -220,9 +219,9 @@ func (c *Checkpoint) Count(r *record.Result) {
 	if c.format < Format6 && r.Asked.App == "tallyhall:watch" && r.Asked.Key == r.Contract+"/needs_move" {
 		c.notices[r.Contract]++
 	}
-	if r.Paid > 0 || r.Final && r.Award > 0 && !strings.Contains(r.Note, "already_paid") {
+	if r.Paid > 0 || r.Final && r.Award > 0 {
 		c.results[r.Contract] = append(c.results[r.Contract], stream.Result{
-			Template: r.Bound.Template, Revision: r.Bound.Version - 1, Args: r.Asked.Args, Answer: r.Answer, Award: r.Award, Paid: r.Paid, Note: r.Note,
+			Template: r.Bound.Template, Revision: r.Bound.Version - 1, Args: r.Asked.Args, Answer: r.Answer, Award: r.Award, Paid: r.Paid, Note: r.Note, AskedAt: r.AskedAt,
 		})
 	}
 	if r.Paid != 0 {

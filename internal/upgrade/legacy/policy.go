@@ -40,10 +40,10 @@ type event struct {
 	_                   struct{} `cbor:",toarray"`
 	Anchor, First, Last int64
 	Award               int64
-	Paid                int64             `since:"4"`
-	Edges               [2]int64          `since:"4"`
-	Early, Late         stream.Beginnings `since:"4"`
-	Doubted             bool              `since:"4"`
+	Paid                int64    `since:"4"`
+	Edges               [2]int64 `since:"4"`
+	Early, Late         skipped  `since:"4"`
+	Doubted             bool     `since:"4"`
 }
 
 type schedule struct {
@@ -107,17 +107,20 @@ func (s *streaming) policy(id string, value []byte) *stream.Policy {
 			p.History[c.periodOf(i)].State = r.State
 		}
 	}
-	s.scan("ai"+id+"\x00", func(_, value []byte) {
-		e := decode[event](s, value)
-		if s.format == Format1 {
-			e.complete()
-		}
-		p.Incidents = append(p.Incidents, stream.Incident{
-			Beginnings: stream.Beginnings{Anchor: e.Anchor, First: e.First, Last: e.Last}, Early: e.Early, Late: e.Late, Doubted: e.Doubted,
-			Award: e.Award, Edges: e.Edges, Loose: s.format == Format1,
-		})
-	})
+	if e := soleEvent[event](s, id); e != nil {
+		p.Sole = &stream.Sole{Award: e.Award}
+	}
 	return p
+}
+
+// soleEvent returns a policy's incident if it has just one, as a policy that pays once does. Others are paid by their results.
+func soleEvent[T any](s *streaming, id string) (only *T) {
+	count := 0
+	s.scan("ai"+id+"\x00", func(_, value []byte) { only, count = decode[T](s, value), count+1 })
+	if count != 1 {
+		return nil
+	}
+	return only
 }
 
 // periodOf returns the revision that began another's period. A cancellation goes on from the terms in force just before it.

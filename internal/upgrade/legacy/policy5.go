@@ -68,10 +68,14 @@ type event5 struct {
 	_                          struct{} `cbor:",toarray"`
 	Anchor, First, Last, Award int64
 	Edges                      [2]int64
-	Early, Late                stream.Beginnings
+	Early, Late                skipped
 	Doubted, Offered           bool
 	Moves                      int
-	Withheld                   []stream.Withheld
+	Withheld                   []struct {
+		_        struct{} `cbor:",toarray"`
+		Revision int
+		Sum      int64
+	}
 }
 
 type member5 struct {
@@ -137,13 +141,12 @@ func (s *streaming) policy5(id string, value []byte) *stream.Policy {
 	for _, m := range c.Moves {
 		p.Moves = append(p.Moves, stream.Move{At: m.At, From: m.From, Earlier: m.Earlier, Template: m.Template, Params: m.Params, Outdated: m.Outdated})
 	}
-	s.scan("ai"+id+"\x00", func(_, value []byte) {
-		e := decode[event5](s, value)
-		p.Incidents = append(p.Incidents, stream.Incident{
-			Beginnings: stream.Beginnings{Anchor: e.Anchor, First: e.First, Last: e.Last}, Award: e.Award, Withheld: e.Withheld, Edges: e.Edges,
-			Early: e.Early, Late: e.Late, Doubted: e.Doubted, Offered: e.Offered, Moves: e.Moves,
-		})
-	})
+	if e := soleEvent[event5](s, id); e != nil {
+		p.Sole = &stream.Sole{Award: e.Award}
+		for _, w := range e.Withheld {
+			p.Sole.Withheld += w.Sum
+		}
+	}
 	return p
 }
 
@@ -155,7 +158,7 @@ func (s *streaming) watchOf5(id string, c *contract5) *stream.Watch {
 	m, u := decode[member5](s, rows.member), decode[subject5](s, rows.subject)
 	w := &stream.Watch{
 		Every: c.Watch.Every, Args: c.Watch.Args, Opened: rows.opened,
-		Pace: m.Every, Claim: m.Question, Began: m.Began, Award: m.Award, Misses: m.Misses, Unasked: m.Unasked, Rested: m.Rested,
+		Pace: m.Every, Claim: m.Question, Began: m.Began, Award: m.Award, Misses: m.Misses, Rested: m.Rested,
 		Finding: u.Finding.Answer, Votes: u.Finding.Votes, Found: u.Finding.At, Lapsed: u.Finding.Lapsed, Checked: u.Checked,
 	}
 	for _, sharer := range u.Sharers {

@@ -39,7 +39,7 @@ type revision6 struct {
 	Params, State   []byte
 	Limit           skipped
 	Paid, Credit    int64
-	Standby         *stream.Standby
+	Standby         skipped
 }
 
 type move6 struct {
@@ -54,17 +54,34 @@ type move6 struct {
 type event6 struct {
 	_                   struct{} `cbor:",toarray"`
 	Anchor, First, Last int64
-	Edges               [2]stream.Tally
-	Early, Late         stream.Beginnings
+	Edges               skipped
+	Early, Late         skipped
 	Doubted, IsPartial  bool
 	Filled              [2]int64
 	Offered             bool
 	Moves               int
-	Portions            []stream.Portion
-	Offers              []stream.Offer
+	Portions            []portion6
+	Offers              skipped
 	Carried, Loose      bool
 	Extent              int64
 	Untraced            []int
+}
+
+type portion6 struct {
+	_        struct{} `cbor:",toarray"`
+	Revision int
+	Had      struct {
+		_                   struct{} `cbor:",toarray"`
+		Awarded, Owed, Paid int64
+	}
+	Charged, Met skipped
+}
+
+type effort6 struct {
+	_      struct{} `cbor:",toarray"`
+	Sought int64
+	Misses int
+	Rested int64
 }
 
 type member6 struct {
@@ -73,7 +90,7 @@ type member6 struct {
 	Question      record.QuestionID
 	Began, Award  int64
 	IsBehind      bool
-	Due, Behind   stream.Effort
+	Due, Behind   effort6
 	Unasked       int
 	Review, Plain skipped
 }
@@ -117,7 +134,7 @@ func (s *streaming) policy6(id string, value []byte) *stream.Policy {
 	}
 	for _, r := range c.History {
 		p.History = append(p.History, stream.Revision{
-			Kind: r.Kind, At: r.At, From: r.From, Until: r.Until, Params: r.Params, State: r.State, Paid: r.Paid, Credit: r.Credit, Standby: r.Standby,
+			Kind: r.Kind, At: r.At, From: r.From, Until: r.Until, Params: r.Params, State: r.State, Paid: r.Paid,
 		})
 	}
 	for _, m := range c.Moves {
@@ -125,18 +142,13 @@ func (s *streaming) policy6(id string, value []byte) *stream.Policy {
 			At: m.At, From: m.From, Earlier: m.Earlier, Template: m.Template, Params: m.Params, Later: m.Later, Outdated: m.Outdated, Agreed: !m.Carried, Notice: m.Notice,
 		})
 	}
-	s.scan("ai"+id+"\x00", func(_, value []byte) { p.Incidents = append(p.Incidents, decode[event6](s, value).plain()) })
-	return p
-}
-
-func (e *event6) plain() stream.Incident {
-	return stream.Incident{
-		Beginnings: stream.Beginnings{Anchor: e.Anchor, First: e.First, Last: e.Last}, Early: e.Early, Late: e.Late,
-		Doubted: e.Doubted, Offered: e.Offered, Moves: e.Moves, Loose: e.Loose,
-		Payments: &stream.Payments{
-			Portions: e.Portions, Offers: e.Offers, Edges: e.Edges, Filled: e.Filled, IsPartial: e.IsPartial, Carried: e.Carried, Extent: e.Extent, Untraced: e.Untraced,
-		},
+	if e := soleEvent[event6](s, id); e != nil {
+		p.Sole = new(stream.Sole)
+		for _, portion := range e.Portions {
+			p.Sole.Award, p.Sole.Withheld = p.Sole.Award+portion.Had.Awarded, p.Sole.Withheld+max(portion.Had.Owed-portion.Had.Paid, 0)
+		}
 	}
+	return p
 }
 
 func (s *streaming) watchOf6(id string, c *contract6) *stream.Watch {
@@ -147,7 +159,7 @@ func (s *streaming) watchOf6(id string, c *contract6) *stream.Watch {
 	m, u := decode[member6](s, rows.member), decode[subject6](s, rows.subject)
 	w := &stream.Watch{
 		Every: c.Watch.Every, Args: c.Watch.Args, Opened: rows.opened, Pace: m.Every, Claim: m.Question, Began: m.Began, Award: m.Award,
-		Sought: m.Due.Sought, Misses: m.Due.Misses, Rested: m.Due.Rested, IsBehind: m.IsBehind, Behind: m.Behind, Unasked: m.Unasked,
+		Sought: m.Due.Sought, Misses: m.Due.Misses, Rested: m.Due.Rested, IsBehind: m.IsBehind,
 		Finding: u.Finding.Answer, Votes: u.Finding.Votes, Found: u.Finding.At, Lapsed: u.Finding.Lapsed,
 	}
 	for _, sharer := range u.Sharers {

@@ -12,7 +12,7 @@
 // checks and hearings under way are left out. Results are not in it whole: their seals cover
 // their bytes, so the store keeps them as they are.
 //
-// Times are in Unix milliseconds, but for an incident's. A [time.Duration] that names a moment is on the hall's clock.
+// Times are in Unix milliseconds, but for an incident's, which are in seconds. A [time.Duration] that names a moment is on the hall's clock.
 package stream
 
 import (
@@ -104,10 +104,10 @@ type Policy struct {
 	Origin              [8]byte       // of the request that made it
 
 	History   []Revision
-	Incidents []Incident // that have had an award, oldest first
-	Results   []Result   // that added to those, in order
-	Arrears   int64      // what it has earned, and no result has paid
-	Unsettled bool       // it may have earned more: outcomes were yet to be settled again
+	Sole      *Sole    // nil if it has had no award; it means nothing unless the policy pays once
+	Results   []Result // that were awarded or paid anything, in order
+	Arrears   int64    // what it has earned, and no result has paid
+	Unsettled bool     // it may have earned more: outcomes were yet to be settled again
 	Watch     *Watch
 	Moves     []Move // oldest first
 	Proposal  *Proposal
@@ -153,70 +153,10 @@ type Revision struct {
 	Params          []byte // nil if they are those before
 	State           []byte // of the whole period, in the revision that begins it
 	Paid            int64  // by the results under this version
-
-	Credit  int64 // that its incidents gave up, to bear an aggregate deductible in place of later ones
-	Standby *Standby
 }
 
-// A Standby is the state that a period of cover would have without one of its incidents.
-type Standby struct {
-	_      struct{} `cbor:",toarray"`
-	Anchor int64    // of that incident
-	State  []byte
-}
-
-// An Incident is all that a policy counts as the same one. Its times are in Unix seconds.
-type Incident struct {
-	Beginnings
-	Early, Late Beginnings // had each been as early as the seats' doubt allowed, and as late
-	Doubted     bool
-	Award       int64
-	Edges       [2]int64 // what was due to beginnings near each end of its hours
-	Offered     bool     // its anchor is only an offered edition's word
-	Moves       int      // before the edition that gave its anchor
-	Loose       bool     // beginnings joined it from twice the tolerance away, and left no mark
-	Withheld    []Withheld
-
-	// Payments is nil before rules 4. Otherwise it takes the place of Award, Edges and Withheld.
-	Payments *Payments
-}
-
-// Payments are all that an incident has been awarded and paid.
-type Payments struct {
-	Portions  []Portion
-	Offers    []Offer
-	Edges     [2]Tally // of the beginnings near each end of its hours
-	Filled    [2]int64 // the earliest and the latest of the last beginning that added to it
-	IsPartial bool     // it has had only what it adds to its neighbours
-
-	// An earlier upgrade set these.
-	Carried  bool
-	Extent   int64 // how far from its anchor a beginning had been settled
-	Untraced []int // the revisions that it may have been paid under, if nobody can tell
-}
-
-// A Tally is an award, what the template's pay left of it, and what the limit left of that.
-type Tally struct {
-	_                   struct{} `cbor:",toarray"`
-	Awarded, Owed, Paid int64
-}
-
-// A Portion is what an incident has had under one revision.
-type Portion struct {
-	_        struct{} `cbor:",toarray"`
-	Revision int      // or -1 if that is not known
-	Had      Tally
-	Charged  int64  // to that revision's limit
-	Met      []byte // the state that it first met, if that holds an aggregate deductible
-}
-
-// An Offer is what an edition that was only offered gave for one beginning.
-type Offer struct {
-	_        struct{} `cbor:",toarray"`
-	Began    [2]int64
-	Revision int
-	Had      Tally
-}
+// Sole is the one award of a policy that pays once, and what its limit withheld of that. Its results say what was paid.
+type Sole struct{ Award, Withheld int64 }
 
 // A Result is what a final answer came to.
 type Result struct {
@@ -225,19 +165,7 @@ type Result struct {
 	Args, Answer []byte
 	Award, Paid  int64
 	Note         string
-}
-
-// Withheld is what the limit of one revision left unpaid of an award.
-type Withheld struct {
-	_        struct{} `cbor:",toarray"`
-	Revision int
-	Sum      int64
-}
-
-// Beginnings are an incident's first to be settled, its earliest and its latest.
-type Beginnings struct {
-	_                   struct{} `cbor:",toarray"`
-	Anchor, First, Last int64
+	AskedAt      int64
 }
 
 // A Watch is how one policy is watched, and what has come of that.
@@ -250,11 +178,9 @@ type Watch struct {
 	Claim        record.QuestionID // zero once that has ended
 	Began, Award int64
 	Misses       int   // claims for as much that fell short
-	Unasked      int   // periods behind the finding that are yet to have a claim
 	Rested       int64 // another needs a finding from after this
 	Sought       int64 // when the incident that those claims were for began
 	IsBehind     bool  // the last was for a loss that the finding may hide
-	Behind       Effort
 
 	// All of an owner's policies on one subject have the same of these.
 	Finding        []byte    // the answer that a sure count last settled, as JSON
@@ -263,14 +189,6 @@ type Watch struct {
 	Lapsed         bool // it found only silence, past the deadline
 	Tokens         record.Tokens
 	Opened         uint64 // claims, in all
-}
-
-// An Effort is a watch's Sought, Misses and Rested again, for the claims behind its finding.
-type Effort struct {
-	_      struct{} `cbor:",toarray"`
-	Sought int64
-	Misses int
-	Rested int64
 }
 
 // Sampled is a packed vote, and how many seats gave it.
