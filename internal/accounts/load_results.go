@@ -17,7 +17,7 @@ import (
 func (b *Books) loadResults(c *Contract, p *stream.Policy) (isWhole bool) {
 	switch template := b.Template(c.Template).parsed; {
 	case template.PaysByIncident():
-		return b.replay(c, p.Results, p.Arrears)
+		return len(p.Results) == 0 || b.replay(c, p.Results, p.Arrears)
 	case template.Sole() && p.Sole != nil:
 		c.Had = &payout.Tally{Awarded: p.Sole.Award}
 		for _, r := range p.Results {

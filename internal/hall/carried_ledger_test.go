@@ -62,8 +62,8 @@ func TestASurplusOfEarlierRulesCutsNoLaterLossAndPassesNoLimit(t *testing.T) {
 func TestAPaidLossThatTodaysRulesWouldDoubtIsNotPaidAgain(t *testing.T) {
 	t.Parallel()
 	r, p := newCarried(t), claimedBefore()
-	day := founded.Add(-20 * ledgerDay).UTC().Format(time.DateOnly)
-	r.carry(settled(p, 0, stream.Result{Answer: []byte(`{"began":"` + day + `","hours":60}`), Award: 1000, Paid: 1000}))
+	day := `{"at_least":` + insuredAt(-20*ledgerDay-12*time.Hour) + `,"at_most":` + insuredAt(-20*ledgerDay+12*time.Hour) + `}`
+	r.carry(settled(p, 0, stream.Result{Answer: []byte(`{"began":` + day + `,"hours":60}`), Award: 1000, Paid: 1000}))
 	r.wantBalance(0)
 	r.skipTo(30 * ledgerDay)
 	r.wantPaid(1, 200, 1000)
