@@ -34,6 +34,8 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [data-as-declared](data-as-declared.md) | A small language of selectors whose every step is checked, keys for how a file writes, and recipes held against their real feeds. |
 | [what-a-list-proves](what-a-list-proves.md) | An entry is ruled out only by a stated date, a title or a name of its own. Any other is fetched, and what is not read is a gap. |
 | [seats-own-answer](seats-own-answer.md) | A seat hears each site's latest report, reads again when they differ, and probes before it blames itself. Six pages a question buy about a second. |
+| [the-form-of-a-reply](the-form-of-a-reply.md) | The schema forces nothing, a null is never repaired, and only the page may be quoted. A real model showed that our form turned right readings into silence. |
+| [an-exam-on-real-news](an-exam-on-real-news.md) | Score outcomes on labelled real pages, with a reader that has seen only the prompts. Count reports and silent pages apart. |
 | [site-voices](site-voices.md) | Only stated times order a site's pages, every other statement counts, and the rest of a page may only object. Which lines of it are read, at 1.66 calls a page. |
 | [pages-read](pages-read.md) | Three quarters of the pages are the seats' quorums. The third site is read at once where a second is cheapest, and appeals of the same number share their readings. |
 | [grid](grid.md) | The scenarios, varied a thing or two at a time: what was fixed, and why each remaining miss is missed. |
@@ -83,6 +85,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [counting-tokens](counting-tokens.md) | Bill an application by all validators' running totals, each held to what a third of them bear out. A median of each hearing let liars raise a bill twelvefold. |
 | [storm](storm.md) | Share checks among applications, rule once for each class of terms, and pace claims by the seals: 252,000 paid within 90 s. |
 | [watches](watches.md) | A check goes through the kernel like a question, and leaves nothing behind. 40,000 policies checked each minute are paid within 71 s of a story. |
+| [watches-and-the-ledger](watches-and-the-ledger.md) | A watch claims every loss that the ledger lacks, even one that pays nothing yet, and asks about each stretch between the known ones. What the ledger cannot pay rightly is refused. |
 | [accounts](accounts.md) | Keep each policy as bytes, so that it holds what it is charged for. A token is a key, the parties never change, and an incident is anchored where it was first paid. |
 | [reading-pages](reading-pages.md) | Keep our own reader, which now weighs class names only after the whole page: two libraries lose more pages, at 8 to 80 times the CPU on the lab's. Count a document's parts before decoding it. |
 | [own-text-and-the-rest](own-text-and-the-rest.md) | Part a page into own text, the rest and what is dropped. Styles mark with no cascade, and only stated times date a page. Recent articles lost fell from 22 of 149 to 1. |
@@ -157,6 +160,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [peak-at-400](peak-at-400.md) | The runs of the rewritten hall and log on 400 real validators, and what gave way in each. |
 | [an-unheard-appeal](an-unheard-appeal.md) | A sure answer outlives an appeal only if that appeal bore it out, so no outage has a corrected answer paid. |
 | [holding-for-a-link](holding-for-a-link.md) | Count an appeal without a link that is down, keep that count, and try again for three days. |
+| [vague-reports](vague-reports.md) | A report with no day proves a span that ends at its page's last change. Vague sites are weighed both as meaning the dated event and as meaning another. |
 | [a-sure-beginning](a-sure-beginning.md) | A count that pays waits until its incident's beginning is sure too. Matching by ranges would let one liar deny a claim. |
 | [a-false-quorum](a-false-quorum.md) | No check of passages stops whoever writes on two sites of three. The swarm now excuses those claims alone, and not their worlds. |
 | [benching-the-honest](benching-the-honest.md) | A dissent that a model family shares weighs a twelfth, and marks fade while a validator is away. |

@@ -100,6 +100,13 @@ func (o *outlook) cuts(template *contract.Template, hidden contract.Hidden, find
 		if !e.Joined && slices.ContainsFunc(hidden.Edges, lendsAcross) {
 			cuts = append(cuts, e.Lo+o.within+1)
 		}
+		for _, other := range o.Near(e.Lo, e.Hi) { // Its hours may begin or end within this loss's tolerance.
+			for _, edge := range []int64{other.Lo - o.within, other.Hi + o.within + 1} {
+				if e.Lo-o.tolerance < edge && edge <= e.Hi+o.tolerance {
+					cuts = append(cuts, edge)
+				}
+			}
+		}
 	}
 	for i, cut := range cuts {
 		cuts[i] = template.RoundUp(min(max(cut, hidden.First), hidden.Last+1))
@@ -113,7 +120,7 @@ func (o *outlook) cuts(template *contract.Template, hidden contract.Hidden, find
 func (o *outlook) mayBeHidden(e ledger.Entry) bool {
 	return o.lacks(e) && !o.has(e, func(known ledger.Entry) bool {
 		own := contract.Span{First: known.Lo, Last: known.Hi}
-		return !known.Joined && !isVague(own) && own.Holds(contract.Span{First: e.Hi, Last: e.Hi}, o.tolerance)
+		return !known.Joined && !own.Vague() && own.Holds(contract.Span{First: e.Hi, Last: e.Hi}, o.tolerance)
 	})
 }
 
@@ -128,5 +135,3 @@ func (o *outlook) freshStarts(s contract.Span) []int64 {
 	}
 	return starts
 }
-
-func isVague(s contract.Span) bool { return s.Last-s.First > 50*3600 }

@@ -17,7 +17,7 @@ func (t *Template) Figures(a Answer) (figures []float64) {
 }
 
 func (t *Template) isVagueTime(n int, f plainSpan) bool {
-	return t.rules[t.ranked[n]].spans() && f.high-f.low > 50*3600
+	return t.rules[t.ranked[n]].spans() && f.interval().isVague()
 }
 
 // CompareDating takes two answers that are alike. The first is better dated if it narrows or shifts a time that the second

@@ -16,7 +16,7 @@ func (v *Voice) state(template *contract.Template, articles *contract.Articles, 
 	var unquoted []int
 	for _, i := range v.Stating {
 		for _, r := range pages[i].objections() {
-			answer, objects := whole(template, r, reports)
+			answer, objects := whole(template, r, reports, r == pages[i].Own)
 			isSatisfied := slices.ContainsFunc(reports, func(s Statement) bool { return template.Satisfies(s.Answer, answer) })
 			isRepeated := slices.ContainsFunc(statements, func(s Statement) bool { return same(template, s.Answer, answer) })
 			isOfReport := slices.ContainsFunc(reports, func(s Statement) bool { return template.BeginTogether(s.Answer, answer) })
@@ -74,13 +74,14 @@ func (p *Page) objections() []Reading {
 }
 
 // whole returns the answer that a reading states, with what it leaves out taken from the site's report. That is
-// zero if it objects but makes no answer. Half an answer with no report objects only if it says what happened, and how.
-func whole(template *contract.Template, r Reading, reports []Statement) (_ contract.Answer, objects bool) {
+// zero if it objects but makes no answer. With no report, half an answer in a page's own text objects, since its site is not silent.
+// Beside that text it objects only if it says what happened, and lacks only how or when.
+func whole(template *contract.Template, r Reading, reports []Statement, isOwn bool) (_ contract.Answer, objects bool) {
 	switch {
-	case r.Partial == "":
+	case r.Partial == "", r.isVague() && reports == nil:
 		return r.Answer, !r.Answer.IsZero()
 	case reports == nil:
-		return contract.Answer{}, r.Passage != "" && template.LacksOnlyConditional([]byte(r.Partial))
+		return contract.Answer{}, r.Passage != "" && (isOwn || template.LacksOnlyConditional([]byte(r.Partial)))
 	}
 	return template.Amended(reports[0].Answer, []byte(r.Partial)), true
 }

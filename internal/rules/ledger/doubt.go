@@ -16,8 +16,7 @@ func (l *Ledger) mostIfExact(f Finding) (most int64) {
 			possible[v] = true
 		}
 	}
-	// The very same span is taken for the same report, however wide it is.
-	isSurelyNear := func(x Entry) bool { return max(f.Hi-x.Lo, x.Hi-f.Lo) <= l.hours || x.Lo == f.Lo && x.Hi == f.Hi }
+	isSurelyNear := func(x Entry) bool { return max(f.Hi-x.Lo, x.Hi-f.Lo) <= l.hours }
 	for _, x := range l.Near(f.Lo, f.Hi) {
 		if x.Joined {
 			continue

@@ -1,0 +1,206 @@
+package ruling
+
+import "slices"
+
+// A site that gives no day for an event may mean the one that other sites date, or another. Nothing shows which.
+// So the sites are ranked both ways, and only what holds both ways is paid or denied. A vague site then cannot
+// outvote the others by saying less than they do, and its figure cannot be paid on the strength of their date.
+
+// Ever is the earliest beginning of a report that has no date: the year 1900.
+const Ever = -2_208_988_800
+
+// plainDay is how many seconds a date lasts, from its start in the first zone to its end in the last.
+const plainDay = 50 * 60 * 60
+
+// IsVague reports whether the bounds of a time are wider than a plain day. Those of a statement that dates nothing are not.
+func IsVague(when Bounds) bool { return when != Anything && width(when) > plainDay }
+
+func isUndated(when Bounds) bool { return when.Least == Ever }
+
+// isDate is false of [Anything], and of the blank in a field that does not apply.
+func isDate(when Bounds) bool { return when.Least >= Ever }
+
+func width(b Bounds) float64 { return b.Most - b.Least }
+
+// A vagueness picks out the times that say too little.
+type vagueness func(when Bounds) bool
+
+// degrees are tried in turn: sites that give a day lend it to all others, and those that give any date lend it to the undated.
+var degrees = [...]vagueness{IsVague, isUndated}
+
+// when returns the time at which a statement says that its event happened.
+func (f Form) when(s Statement) Bounds {
+	if f.When == 0 || s.Numbers == nil { // A vote with no event has none.
+		return s.Began
+	}
+	return s.Numbers[f.When-1]
+}
+
+func (f Form) withWhen(s Statement, when Bounds) Statement {
+	if f.When == 0 {
+		s.Began = when
+		return s
+	}
+	s.Numbers = slices.Clone(s.Numbers)
+	s.Numbers[f.When-1] = when
+	return s
+}
+
+// reports tells whether a site's report has a time of some kind.
+func (f Form) reports(v Voice, is vagueness) bool {
+	return v.Kind == Speaks && is(f.when(v.Statements[0]))
+}
+
+func (f Form) anyReports(voices []Voice, is vagueness) bool {
+	return slices.ContainsFunc(voices, func(v Voice) bool { return f.reports(v, is) })
+}
+
+// lend returns the sites with each vague report, and its vague doubts, narrowed to what they share with a time.
+func (f Form) lend(voices []Voice, isVague vagueness, when Bounds) []Voice {
+	voices = slices.Clone(voices)
+	for i, v := range voices {
+		if !f.reports(v, isVague) {
+			continue
+		}
+		voices[i].Statements = slices.Clone(v.Statements)
+		for j, s := range v.Statements {
+			if own := f.when(s); isVague(own) && own.meets(when) {
+				voices[i].Statements[j] = f.withWhen(s, Bounds{max(own.Least, when.Least), min(own.Most, when.Most)})
+			}
+		}
+	}
+	return voices
+}
+
+// lenders returns the sites that are not vague, and the time that a majority and a quorum of those vouch for, if they do.
+func (h hearing) lenders(voices []Voice, quorum int, isVague vagueness) (others []Voice, when Bounds, ok bool) {
+	others = slices.DeleteFunc(slices.Clone(voices), func(v Voice) bool { return h.reports(v, isVague) })
+	if len(others) == len(voices) || len(others) < quorum {
+		return nil, when, false
+	}
+	when = endsOf(h, others, nil, Anything, Anything, h.when).middle(needed(len(others), quorum))
+	return others, when, isDate(when)
+}
+
+// rankVague ranks some sites, of which at least one is vague.
+func (h hearing) rankVague(voices []Voice, quorum int, terms Terms, unheard Sums) Ruling {
+	var found []Ruling
+	for _, isVague := range degrees {
+		others, when, ok := h.lenders(voices, quorum, isVague)
+		if !ok {
+			continue
+		}
+		r := h.rankAsSaid(others, quorum, terms, unheard)
+		r = r.either(h.rankAsSaid(h.lend(voices, isVague, when), quorum, terms, unheard))
+		r.Answer = h.withWhen(r.Answer, when)
+		found = append(found, r)
+	}
+	asSaid := h.rankAsSaid(voices, quorum, terms, unheard)
+	if found == nil {
+		return asSaid
+	}
+	if !h.combinesUndated(voices) {
+		found = append(found, asSaid) // Vague sites may prove a payment by themselves, as two do that name a month within the cover.
+	}
+	return payingMost(found[0], found[1:])
+}
+
+// payingMost returns one ruling, unless another pays more.
+func payingMost(best Ruling, others []Ruling) Ruling {
+	for _, r := range others {
+		if r.Low > best.Low {
+			best = r
+		}
+	}
+	return best
+}
+
+// combinesUndated reports whether an undated site's figure would count as that of sites which have a date.
+func (f Form) combinesUndated(voices []Voice) bool {
+	return f.combines() && f.anyReports(voices, isUndated)
+}
+
+// either returns what holds whichever of two rulings is the true one. It has the first one's answer, unless the second pays less.
+func (r Ruling) either(other Ruling) Ruling {
+	high := max(r.High, other.High)
+	if other.Low < r.Low {
+		r = other
+	}
+	r.High = high
+	return r
+}
+
+// mayBeDated reports whether enough sites may yet lend a time to vague ones, counting those that are unheard.
+func (h hearing) mayBeDated(isVague vagueness) bool {
+	mayLend := func(v Voice) bool { return v.Kind != Unclear && !h.reports(v, isVague) }
+	return h.anyReports(h.filled, isVague) && count(h.filled, mayLend) >= h.quorum
+}
+
+// awaitsDate reports whether they may, and so far lend none.
+func (h hearing) awaitsDate(isVague vagueness) bool {
+	if !h.mayBeDated(isVague) {
+		return false
+	}
+	_, _, isDated := h.lenders(h.filled, h.quorum, isVague)
+	return !isDated
+}
+
+// yields reports whether an undated report must leave it to a dated one to be the event, since it could join any two incidents.
+func (f Form) yields(report Statement, voices []Voice) bool {
+	return isUndated(f.when(report)) && slices.ContainsFunc(voices, func(v Voice) bool { return !f.reports(v, isUndated) && f.Backs(report, v) })
+}
+
+// datedFirst orders reports that have a date before those that have none.
+func (f Form) datedFirst(a, b Statement) int {
+	switch x, y := isUndated(f.when(a)), isUndated(f.when(b)); {
+	case x == y:
+		return 0
+	case x:
+		return 1
+	}
+	return -1
+}
+
+// vaguerThan picks out the vague times that may be an answer's own, and say less than it does.
+func (f Form) vaguerThan(answer Statement) vagueness {
+	known := f.when(answer)
+	return func(when Bounds) bool {
+		return isDate(known) && IsVague(when) && when.meets(known) && width(when) > width(known)
+	}
+}
+
+// ruleVaguer is [Rule] for an appeal in which some sites are vaguer than the answer that stands.
+func ruleVaguer(vote []Voice, form Form, terms Terms, old *Ruling, patient bool) Ruling {
+	isVaguer := form.vaguerThan(old.Answer)
+	best := ruleEitherWay(vote, form, terms, old, patient, isVaguer)
+	form.lendsNoDate = true // What follows is what vague sites prove by themselves: those that name a period, and then all.
+	found := []Ruling{ruleEitherWay(vote, form, terms, old, patient, func(when Bounds) bool { return isVaguer(when) && isUndated(when) })}
+	if !form.combinesUndated(vote) {
+		found = append(found, rule(vote, form, terms, old, patient))
+	}
+	return payingMost(best, found)
+}
+
+// ruleEitherWay rules on an appeal twice. If the vague sites mean the event that stands, their figures count, with its date.
+// If they mean another, they are silent. So they uphold no more than silence does, and can put the answer in doubt but never reverse it.
+func ruleEitherWay(vote []Voice, form Form, terms Terms, old *Ruling, patient bool, isVague vagueness) Ruling {
+	silenced := slices.Clone(vote)
+	for i, v := range vote {
+		if form.reports(v, isVague) {
+			silenced[i] = Voice{}
+		}
+	}
+	ofAnother := rule(silenced, form, terms, old, patient)
+	ofSame := rule(form.lend(vote, isVague, form.when(old.Answer)), form, terms, old, patient)
+	switch {
+	case ofAnother.Note == Waits || ofSame.Note == Waits:
+		return without(Waits)
+	case !ofAnother.Answers() || !ofSame.Answers():
+		return without(Conflict)
+	}
+	r := ofAnother.either(ofSame).Paying(terms.TopsUp)
+	if r.Note == Exact {
+		r.Note = ofSame.Note // Its sources are not gone.
+	}
+	return r
+}
