@@ -83,7 +83,7 @@ func (l *Ledger) Claim(f Finding) Payment {
 	if len(f.Values) == 0 {
 		return Payment{Owed: l.Owed, Before: l.Paid}
 	}
-	l.forgiveBefore(f.Lo)
+	l.prepareFor(f.Lo)
 	entries, most := l.EntriesOf(f), Value{}
 	for _, e := range entries {
 		most = most.orMore(e.Value)
@@ -100,6 +100,13 @@ func (l *Ledger) Claim(f Finding) Payment {
 	return p
 }
 
+// prepareFor readies the ledger for a loss that began at some time. What is owed is worked out
+// again, since a policy that the rules no longer take may have been given other limits in a move.
+func (l *Ledger) prepareFor(began int64) {
+	l.Owed = l.owedWith(0, 0)
+	l.forgiveBefore(began)
+}
+
 func (v Value) orMore(o Value) Value {
 	return Value{Award: max(v.Award, o.Award), Worth: max(v.Worth, o.Worth)}
 }
@@ -107,7 +114,7 @@ func (v Value) orMore(o Value) Value {
 // Left returns what one more loss under a version would add, however great it was, if it began apart from all others.
 // It forgives a surplus as that loss would, so the ledger must not be stored afterward.
 func (l *Ledger) Left(version int) int64 {
-	l.forgiveBefore(NoLimit)
+	l.prepareFor(NoLimit)
 	return l.owedWith(version, NoLimit) - l.Owed
 }
 
