@@ -60,6 +60,10 @@ func (c *Case) RuleVote(vote Vote, old *Ruled, patient bool) (Ruled, error) {
 	}
 	var err error
 	found.Ruling, err = r.worded()
+	if err != nil && r.worth.continues && len(found.Each) > 1 { // It has terms of its own, which may not fail.
+		found.Ruling = c.asEarlier(found.Ruling, err)
+		return found, nil
+	}
 	found.Ruling = c.noted(found.Ruling)
 	return found, err
 }

@@ -658,3 +658,14 @@ func TestAnAppealDoesNotTakeALaterClosureForACorrection(t *testing.T) {
 		t.Errorf("another closure decided it: %s", ledgerTell(q))
 	}
 }
+
+// The first part's terms fail on any closure over 96 hours. They need not count, so they take nothing from a later part.
+func TestEarlierTermsThatFailVoidNoLaterPart(t *testing.T) {
+	t.Parallel()
+	source := strings.Replace(ledgerByIncident, "4 * params.payout", "4 * params.payout / (params.threshold - 48)", 1)
+	l := ledgerAmended(t, source, record.Amend, `{"params":{"threshold":49}}`)
+	l.claim("p", ledgerLasted(ledgerDay, 53))
+	if q := l.tryClaim("p", ledgerLasted(3*ledgerDay, 200)); q == nil || q.Paid != 3000 {
+		t.Errorf("it is %s", ledgerTell(q))
+	}
+}
