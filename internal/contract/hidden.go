@@ -30,7 +30,11 @@ func (c *Case) Behind(a Answer) (h Hidden) {
 	if t.span == nil || err != nil || !t.dates(a) {
 		return h
 	}
-	from, before := c.searched(t.Span(a))
+	began := t.Span(a)
+	if began.Vague() { // What it hides may be dated, and so be awarded more.
+		a, _ = t.adopt(t.WithSpan(a, Span{First: began.Last, Last: began.Last}))
+	}
+	from, before := c.searched(began)
 	h.Span = Span{First: c.BeginningFrom(from), Last: c.BeginningFrom(before) - 1}
 	for i, p := range c.cover {
 		until := cmp.Or(p.Until, before)
