@@ -61,6 +61,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [recovery](recovery.md) | A mark beside the keys keeps old disks from reviving the log. Operators restart it together, from one disk if need be. |
 | [upgrade](upgrade.md) | A network stops at a checkpoint, and its operators convert that and seal it off the log. A recorded log is the rules' fingerprint. |
 | [upgrade-from-rules-4](upgrade-from-rules-4.md) | Format 6 is read through frozen layouts. What a policy remembers is carried so that it binds no less, and old records keep the checks of their draws and commitments. |
+| [replaying-results](replaying-results.md) | An upgrade fills each ledger from its policy's sealed results, once and in order. The stored tallies had lost facts. |
 | [note-for-cometbft](note-for-cometbft.md) | The faults that are CometBFT's, and what we do about each. |
 | [restarts](restarts.md) | A starting node signs only above a fresh nonce of its own, with one exception for a halted log. A judge remembers what it has said until the ballot is done with it. |
 | [closing-the-log](closing-the-log.md) | Halt consensus between two steps, and only then stop it. CometBFT's own way could hang for ever. |
@@ -84,6 +85,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [counting-tokens](counting-tokens.md) | Bill an application by all validators' running totals, each held to what a third of them bear out. A median of each hearing let liars raise a bill twelvefold. |
 | [storm](storm.md) | Share checks among applications, rule once for each class of terms, and pace claims by the seals: 252,000 paid within 90 s. |
 | [watches](watches.md) | A check goes through the kernel like a question, and leaves nothing behind. 40,000 policies checked each minute are paid within 71 s of a story. |
+| [one-sum](one-sum.md) | A policy keeps its losses, and one pure function says what it owes for them all. No money is booked to an incident, so the order of claims cannot matter. |
 | [watches-and-the-ledger](watches-and-the-ledger.md) | A watch claims every loss that the ledger lacks, even one that pays nothing yet, and asks about each stretch between the known ones. What the ledger cannot pay rightly is refused. |
 | [accounts](accounts.md) | Keep each policy as bytes, so that it holds what it is charged for. A token is a key, the parties never change, and an incident is anchored where it was first paid. |
 | [reading-pages](reading-pages.md) | Keep our own reader, which now weighs class names only after the whole page: two libraries lose more pages, at 8 to 80 times the CPU on the lab's. Count a document's parts before decoding it. |
