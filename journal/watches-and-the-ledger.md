@@ -63,4 +63,12 @@ Three guards went, since no money is booked to an incident any more: consent to 
 
 ## Results
 
-Each rule is run with `TALLYHALL_LONG=1 go test ./internal/accounts -run TestHindsight/watch -hindsight.new`.
+| rule of the hindsight tests | lives | that break it |
+|---|---|---|
+| `watch`, on crowded lives | 4,000 new | 0 |
+| `watch` and `hidden`, on ordinary lives | 2,000 new for each | 0 |
+| `watch_in_full`, which is the stricter trial | the 1,000 in which it had found 6 | 0 |
+
+Run them with `TALLYHALL_LONG=1 go test ./internal/accounts -run 'TestHindsight/(watch|hidden)' -hindsight.new -hindsight.n 2000`.
+
+**What is left.** If a source gives only its greatest loss, and dates that vaguely, a lesser loss within the same span stays hidden. The source gives the same answer for every part of the span.
