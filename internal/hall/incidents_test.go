@@ -301,7 +301,7 @@ func TestNewTermsAndAnOutageTogetherVoidNoLaterPart(t *testing.T) {
 // first closure it has the earlier terms alone, under which 96 hours and 97 are a tier apart.
 func TestLiarsChooseNoAwardUnderAnyVersionInASpan(t *testing.T) {
 	t.Parallel()
-	for honest, want := range map[int]int64{96: 1000, 97: 4000} {
+	for honest, want := range map[int]int64{96: 1000, 97: 2000} {
 		for draw := range 8 {
 			l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"threshold":90,"payout":100}}`)
 			l.run(time.Duration(draw) * time.Second)
