@@ -44,7 +44,7 @@ WAYS_TO_PAY = {
     "excess": "math.greatest(award - params.excess, 0)",
     "aggregate": "math.least(award, math.greatest(state.losses + award - params.excess, 0))",
 }
-HOW_OFTEN = {"incident": "", "once": "pays: once\n", "always": "pays: every_time\n"}
+HOW_OFTEN = {"incident": "", "always": "pays: every_time\n"}
 VALUES = {"payout": [100, 300], "cover": [100, 900, 5000], "excess": [50, 400]}
 WINDOWS = {"quick": "5s", "slow": "100s"}
 
@@ -59,6 +59,7 @@ def templates() -> dict[str, str]:
         for way, pay in WAYS_TO_PAY.items()
         for often, pays in HOW_OFTEN.items()
         for pace, window in WINDOWS.items()
+        if (way, often) != ("rest", "incident")  # A new network refuses that, and pays: once with an incident.
     }
 
 
@@ -80,8 +81,7 @@ def draw_life(dice: random.Random, id: str, start: int) -> Life:
     edges = [moment(start + APART * i - 1) for i in sorted(dice.sample(range(1, SHOCKS), 3))]
     policy = {"id": id, "template": template, "params": params(VALUES), "cover": {"from": moment(start - 3600), "until": edges[1]}}
     changes: list[tuple[str, Json]] = [("amendments", {"from": edges[0]})] * dice.randrange(2)
-    if "once" not in template:  # Today's rules renew no such policy.
-        changes += [("renewals", {"until": "2100-01-01T00:00:00Z"}), ("amendments", {"from": edges[2]})][: dice.randrange(3)]
+    changes += [("renewals", {"until": "2100-01-01T00:00:00Z"}), ("amendments", {"from": edges[2]})][: dice.randrange(3)]
     amendable = ["payout"] if "rest" in template else ["payout", "cover"]
     changes = [(kind, body | {"params": params(VALUES if kind == "renewals" else [dice.choice(amendable)])}) for kind, body in changes]
     shocks = dice.choices(range(SHOCKS), k=12)
