@@ -11,4 +11,4 @@ A hearing that only waited for an article no longer adds its dates.
 
 **Test.** `TestADenialBindsAnotherPromptOnItsDates`. Two of its rows had asserted the bug, and now name another day.
 
-**What is left** is open, as [LEFT1](LEFT1-a-hushed-retraction-is-paid-over.md). A retraction that only such a question read, and that is replaced by a teaser with no stated change, gets the replies of an all-clear. The claim on the closure's own day is paid, unless the model takes the teaser for a stand-in. One that won an appeal always binds.
+**What was left** has since been [mended by the article's text](../what-a-policy-remembers.md), which replaced this fix. It was [LEFT1](LEFT1-a-hushed-retraction-is-paid-over.md). A retraction that only such a question read, and that is replaced by a teaser with no stated change, gets the replies of an all-clear. The claim on the closure's own day is paid, unless the model takes the teaser for a stand-in. One that won an appeal always binds.
