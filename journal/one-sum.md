@@ -70,7 +70,7 @@ Those are from one run of `BenchmarkClaim` in `rules/ledger`, on a busy machine.
 
 ## What was run
 
-RUNS
+The ledger's properties are held against an oracle that tries every choice of incidents, with spans from a moment to a year, and undated ones.
 
 ## Tests whose totals changed
 
