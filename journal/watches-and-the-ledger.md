@@ -34,6 +34,8 @@ Forty aftershocks, each of which hides all that follow, took 204 claims in an ho
 **It costs claims.** In the three stories of `TestAWatchLooksBehindAStrongerShock` that pay, the first quarter of an hour has 8, 10 and 12 claims, where it had 2, 3 and 3. Nearly all find nothing. Only templates that name `from` and `before` pay that price.
 We did not put off the stretches within a loss's hours until they could pay, since a weekly feed has dropped them by then.
 
+**A heavy ledger.** To find which stretches need no claim takes work as the square of the entries nearby, and a payer can add 2,048. So that sifting stops after 200,000 steps, and the remaining stretches are all asked about. The payer gets more claims, and the holder misses nothing.
+
 **Rests.** A watch remembers the span of all the beginnings that it has looked behind, and not only the last. So a finding that wavers between two known losses is no news, which ends [KIN3](bugs/KIN3-a-wavering-finding-never-rests.md).
 
 ## Vague findings

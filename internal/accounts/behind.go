@@ -13,6 +13,14 @@ import (
 // of the greatest can be apart from each other. So a watch cuts the time around its finding at each loss that it knows, and wherever
 // other terms apply, and asks about each stretch. A known loss can then hide nothing outside its own stretch.
 
+const (
+	// mostSifting bounds the ledger's steps in finding stretches that need no claim, which can grow as the square of
+	// its entries. The rest are then all asked about, so a heavy ledger costs its owner claims, and its holder nothing.
+	mostSifting = 200_000
+	// pairWork is the price of holding one cut against one known loss.
+	pairWork = 10 * time.Nanosecond
+)
+
 // A stretch is some beginnings, all under the same terms, with the args of a claim that asks about those alone.
 type stretch struct {
 	contract.Span
@@ -68,17 +76,19 @@ func (b *Books) lookBehind(c *Contract, ask *Ask, answer contract.Answer, p *pro
 	defer func() { p.work += o.work() }()
 	o.Suppose(o.EntriesOf(greatest)) // The finding has claims and rests of its own, which these must not get around.
 
-	now, cuts := asCase.LastBeginningBy(time.UnixMilli(b.Now.Unix)), o.cuts(template, hidden, began)
+	known := o.Near(hidden.First, hidden.Last)
+	now, cuts := asCase.LastBeginningBy(time.UnixMilli(b.Now.Unix)), o.cuts(template, hidden, began, known)
+	p.work += time.Duration(len(cuts)*len(known)) * pairWork
 	p.sought = contract.Span{First: min(began.First, now), Last: min(began.First, now)}
 	for i := 0; i+1 < len(cuts); i++ {
 		s := contract.Span{First: cuts[i], Last: cuts[i+1] - 1}
-		if greatest.Lo, greatest.Hi = s.First, s.First; !slices.ContainsFunc(o.EntriesOf(greatest), o.mayBeHidden) {
+		if greatest.Lo, greatest.Hi = s.First, s.First; o.Steps() < mostSifting && !slices.ContainsFunc(o.EntriesOf(greatest), o.mayBeHidden) {
 			continue
 		}
 		if s.First <= now {
 			p.behind = append(p.behind, stretch{s, template.SpanArgs(asCase.MomentOf(s.First), asCase.MomentOf(s.Last+1))})
 		}
-		for _, start := range o.freshStarts(s) {
+		for _, start := range o.freshStarts(s, known) {
 			if start <= now {
 				p.sought.Last = max(p.sought.Last, start)
 			} else {
@@ -89,9 +99,14 @@ func (b *Books) lookBehind(c *Contract, ask *Ask, answer contract.Answer, p *pro
 }
 
 // cuts returns, in order, where each stretch begins, and where the last is over.
-func (o *outlook) cuts(template *contract.Template, hidden contract.Hidden, finding contract.Span) []int64 {
+func (o *outlook) cuts(template *contract.Template, hidden contract.Hidden, finding contract.Span, known []ledger.Entry) []int64 {
 	cuts := append(slices.Clone(hidden.Edges), hidden.First, hidden.Last+1, finding.First-o.tolerance, finding.Last+o.tolerance+1)
-	for _, e := range o.Near(hidden.First, hidden.Last) {
+	for _, e := range known {
+		for _, edge := range []int64{e.Lo - o.within, e.Hi + o.within + 1} { // Its hours may begin or end within another's tolerance.
+			if slices.ContainsFunc(known, func(other ledger.Entry) bool { return other.Lo-o.tolerance < edge && edge <= other.Hi+o.tolerance }) {
+				cuts = append(cuts, edge)
+			}
+		}
 		if e.Joined { // It ends with a later part, which may have no entry of its own.
 			e.Lo = e.Hi
 		}
@@ -99,13 +114,6 @@ func (o *outlook) cuts(template *contract.Template, hidden contract.Hidden, find
 		lendsAcross := func(edge int64) bool { return e.Lo < edge && edge <= e.Lo+o.within }
 		if !e.Joined && slices.ContainsFunc(hidden.Edges, lendsAcross) {
 			cuts = append(cuts, e.Lo+o.within+1)
-		}
-		for _, other := range o.Near(e.Lo, e.Hi) { // Its hours may begin or end within this loss's tolerance.
-			for _, edge := range []int64{other.Lo - o.within, other.Hi + o.within + 1} {
-				if e.Lo-o.tolerance < edge && edge <= e.Hi+o.tolerance {
-					cuts = append(cuts, edge)
-				}
-			}
 		}
 	}
 	for i, cut := range cuts {
@@ -126,9 +134,9 @@ func (o *outlook) mayBeHidden(e ledger.Entry) bool {
 
 // freshStarts returns the times from which a stretch is worth asking about without a rest: its start, and
 // where the hours of a known loss are over, since a new loss would then be paid in full.
-func (o *outlook) freshStarts(s contract.Span) []int64 {
+func (o *outlook) freshStarts(s contract.Span, known []ledger.Entry) []int64 {
 	starts := []int64{s.First}
-	for _, e := range o.Near(s.First, s.First) {
+	for _, e := range known {
 		if over := e.Hi + o.within + 1; s.First < over && over <= s.Last {
 			starts = append(starts, over)
 		}

@@ -153,3 +153,18 @@ func TestAWatchFindsARunOfHiddenLossesWithAFewClaimsForEach(t *testing.T) {
 		t.Errorf("%d claims were paid %d", n.claims, n.paid)
 	}
 }
+
+// The owner has entered so many losses within a day that a look behind them cannot sift its stretches.
+func TestAHeavyLedgerHidesNoLossFromAWatch(t *testing.T) {
+	n := newNewsroom(t, spannedClosure)
+	for i := range time.Duration(400) {
+		n.carry(0, n.request("insurer", record.Ask, "p", "{}"))
+		for _, ask := range n.drain() {
+			n.answer(ask, longest(ask, []news{{50*day + i*time.Minute, 50*day + i*time.Minute, 60}}))
+			n.books.Ended(ask)
+		}
+	}
+	if n.report(2, news{50 * day, 50 * day, 60}, news{30 * day, 30 * day, 50}); n.paid != 200 || n.books.Peek("p").Ledger.Weight() != 400 {
+		t.Errorf("the policy was paid %d, with a ledger of %d", n.paid, n.books.Peek("p").Ledger.Weight())
+	}
+}
