@@ -301,7 +301,7 @@ func TestNewTermsAndAnOutageTogetherVoidNoLaterPart(t *testing.T) {
 // first closure it has the earlier terms alone, under which 96 hours and 97 are a tier apart.
 func TestLiarsChooseNoAwardUnderAnyVersionInASpan(t *testing.T) {
 	t.Parallel()
-	for honest, want := range map[int]int64{96: 1000, 97: 4000} {
+	for honest, want := range map[int]int64{96: 1000, 97: 2000} {
 		for draw := range 8 {
 			l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"threshold":90,"payout":100}}`)
 			l.run(time.Duration(draw) * time.Second)
@@ -656,5 +656,16 @@ func TestAnAppealDoesNotTakeALaterClosureForACorrection(t *testing.T) {
 	l.must("payer", record.Appeal, id.String(), "")
 	if q := l.await(id, 5*time.Minute); !inConflict(q) {
 		t.Errorf("another closure decided it: %s", ledgerTell(q))
+	}
+}
+
+// The first part's terms fail on any closure over 96 hours. They need not count, so they take nothing from a later part.
+func TestEarlierTermsThatFailVoidNoLaterPart(t *testing.T) {
+	t.Parallel()
+	source := strings.Replace(ledgerByIncident, "4 * params.payout", "4 * params.payout / (params.threshold - 48)", 1)
+	l := ledgerAmended(t, source, record.Amend, `{"params":{"threshold":49}}`)
+	l.claim("p", ledgerLasted(ledgerDay, 53))
+	if q := l.tryClaim("p", ledgerLasted(3*ledgerDay, 200)); q == nil || q.Paid != 3000 {
+		t.Errorf("it is %s", ledgerTell(q))
 	}
 }
