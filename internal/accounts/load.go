@@ -106,11 +106,7 @@ func (b *Books) loadPolicy(p *stream.Policy) error {
 		c.Unagreed = []unagreed{{Digest: sha256.Sum256(p.Proposal.Move), Moves: len(p.Moves)}}
 	}
 	for _, r := range p.History {
-		revision := Revision{Kind: r.Kind, At: r.At, From: r.From, Until: r.Until, Params: r.Params, State: r.State, Paid: r.Paid, Credit: r.Credit}
-		if r.Standby != nil {
-			revision.Standby = &standby{Anchor: r.Standby.Anchor, State: r.Standby.State}
-		}
-		c.History = append(c.History, revision)
+		c.History = append(c.History, Revision{Kind: r.Kind, At: r.At, From: r.From, Until: r.Until, Params: r.Params, State: r.State, Paid: r.Paid})
 	}
 	template := b.Template(c.Template)
 	terms, err := template.parsed.Rebind(c.Params(len(c.History) - 1))
@@ -118,17 +114,14 @@ func (b *Books) loadPolicy(p *stream.Policy) error {
 		return err
 	}
 	c.loadPeriods(template.parsed, b.Now.Unix)
-	b.loadEvents(c, p)
-	if n := len(p.Results); n > 0 && template.parsed.Sole() && !p.IsRefined {
-		last := p.Results[n-1]
-		b.noteProvisional(c.ID, provisional{Ruling: contract.Ruling{Award: last.Award, Terms: last.Revision, Note: last.Note}, Args: last.Args, Answer: last.Answer})
-	}
+	isWhole := b.loadResults(c, p)
 	if p.Watch != nil {
 		if refusal := b.loadWatch(c, terms, p.Watch); refusal != nil {
 			return refusal
 		}
 	}
-	b.noteOutdated(c, p.Unsettled)
+	b.noteOutdated(c, p.Unsettled || !isWhole)
+	b.dropStaleProposal(c)
 	b.index(c, topicOf(c.Owner, template, terms))
 	b.store(c)
 	b.retire(c)
@@ -156,10 +149,10 @@ func (b *Books) loadWatch(c *Contract, terms *contract.Terms, was *stream.Watch)
 	c.Watch.Class = c.asNewest().class()
 	w := cmp.Or(b.watchOf(c.asNewest()), &watch{Owner: c.Owner, Subject: c.Watch.Subject})
 	w.Claims.Opened = cmp.Or(w.Claims.Opened, was.Opened)
-	b.put(c.asNewest().memberKey(), member{
-		Every: was.Pace, Question: was.Claim, Began: was.Began, Award: was.Award, IsBehind: was.IsBehind, Unasked: was.Unasked,
-		Due:    effort{Sought: was.Sought, Misses: was.Misses, Rested: was.Rested},
-		Behind: effort{Sought: was.Behind.Sought, Misses: was.Behind.Misses, Rested: was.Behind.Rested},
+	began := contract.Span{First: was.Began, Last: was.Began}
+	b.put(c.asNewest().memberKey(), member{ // Earlier rules looked in other stretches, so the looks behind a finding start afresh.
+		Every: was.Pace, Question: was.Claim, Began: began, Award: was.Award, IsBehind: was.IsBehind,
+		Due: effort{Sought: contract.Span{First: was.Sought, Last: was.Sought}, Misses: was.Misses, Rested: was.Rested},
 	})
 	b.recount(w, was.Pace, +1)
 	if !w.HasFinding {

@@ -176,7 +176,7 @@ func TestAClosureThatIsRedatedOutOfAnIncidentKeepsWhatItHad(t *testing.T) {
 	for _, c := range []struct {
 		began       time.Duration
 		hours, paid int64
-	}{{0, 53, 1000}, {71, 200, 3000}, {82, 200, 0}, {93, 200, 1000}, {82, 200, 0}, {100, 200, 0}} {
+	}{{0, 53, 1000}, {71, 200, 3000}, {82, 200, 1000}, {93, 200, 0}, {82, 200, 0}, {100, 200, 0}} {
 		if q := l.claim("p", fmt.Sprintf(`{"began":%q,"hours":%d}`, ledgerAt(ledgerDay+c.began*time.Hour), c.hours)); q.Paid != c.paid {
 			t.Errorf("dated at hour %d, it is %s, want %d paid", c.began, ledgerTell(q), c.paid)
 		}
@@ -225,7 +225,7 @@ func TestALaterPartHasTheTermsOfItsIncidentThoughBothAreInFlight(t *testing.T) {
 		change string
 	}{
 		"cancelled":      {ledgerByIncident, record.Cancel, "{}"},
-		"raised":         {ledgerByIncident, record.Amend, `{"params":{"payout":9000}}`},
+		"lowered":        {ledgerByIncident, record.Amend, `{"params":{"payout":900}}`},
 		"made too early": {impatient, record.Amend, `{"params":{"threshold":9999}}`},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -237,6 +237,109 @@ func TestALaterPartHasTheTermsOfItsIncidentThoughBothAreInFlight(t *testing.T) {
 				t.Errorf("under version %d, it is %s", q.Bound.Version, ledgerTell(q))
 			}
 		})
+	}
+}
+
+func TestALaterPartHasItsOwnTermsIfTheyPayMore(t *testing.T) {
+	t.Parallel()
+	for _, isInFlight := range []bool{true, false} {
+		l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"payout":9000}}`)
+		l.pages["first"], l.pages["later"] = ledgerLasted(ledgerDay, 53), ledgerLasted(3*ledgerDay, 200)
+		if first := l.ask("p", "first"); !isInFlight {
+			l.await(first, time.Minute)
+		}
+		q := l.await(l.ask("p", "later"), time.Minute)
+		if q.Paid != 35000 || q.Outcome().Ruling != (contract.Ruling{Award: 36000, Terms: 1}) || q.Bound.Version != 2 || isInFlight != (q.Begun == nil) {
+			t.Errorf("under version %d, it is %s", q.Bound.Version, ledgerTell(q))
+		}
+	}
+}
+
+// Under the first part's terms, 200 hours and 201 are worth 4,000 alike. Under the later part's own, they are worth nothing and 9,000.
+func TestALaterPartGetsWhatASureCountFindsUnderItsOwnTerms(t *testing.T) {
+	t.Parallel()
+	const liars = 5
+	for name, c := range map[string]struct {
+		hours func(seat record.Validator) int
+		paid  int64
+	}{
+		"liars cannot lower it":       {func(v record.Validator) int { return 201 - int(min(liars/(v+1), 1)) }, 8000},
+		"liars cannot raise it":       {func(v record.Validator) int { return 200 + int(min(liars/(v+1), 1)) }, 3000},
+		"a dispute costs only itself": {func(v record.Validator) int { return 200 + int(v%2) }, 3000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for draw := range 8 {
+				l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"threshold":200,"payout":9000}}`)
+				l.claim("p", ledgerLasted(ledgerDay, 53))
+				l.run(time.Duration(draw) * time.Second)
+				l.mind = func(d kernel.Duty) conduct { return conduct{answer: ledgerLasted(3*ledgerDay, c.hours(d.To))} }
+				if q := l.await(l.ask("p", "later"), time.Minute); q == nil || q.Paid != c.paid {
+					t.Fatalf("it is %s", ledgerTell(q))
+				}
+			}
+		})
+	}
+}
+
+// The new terms divide the seats that are there, and those that are away could settle that. So they are waited for, but only until the patience is over.
+func TestNewTermsAndAnOutageTogetherVoidNoLaterPart(t *testing.T) {
+	t.Parallel()
+	l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"threshold":200,"payout":9000}}`)
+	l.claim("p", ledgerLasted(ledgerDay, 53))
+	l.mind = func(d kernel.Duty) conduct {
+		if d.To < 4 {
+			return conduct{answer: "no-model"}
+		}
+		return conduct{answer: ledgerLasted(3*ledgerDay, 200+min(int(d.To%3), 1))}
+	}
+	if q := l.await(l.ask("p", "later"), time.Hour); q == nil || q.Status != certificate.Final || q.Paid != 3000 {
+		t.Errorf("it is %s", ledgerTell(q))
+	}
+}
+
+// The later part's day lies across an amendment, and so is worth the less of two awards, on which all seats agree. As a part of the
+// first closure it has the earlier terms alone, under which 96 hours and 97 are a tier apart.
+func TestLiarsChooseNoAwardUnderAnyVersionInASpan(t *testing.T) {
+	t.Parallel()
+	for honest, want := range map[int]int64{96: 1000, 97: 2000} {
+		for draw := range 8 {
+			l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"threshold":90,"payout":100}}`)
+			l.run(time.Duration(draw) * time.Second)
+			l.mind = func(d kernel.Duty) conduct {
+				switch {
+				case ledgerIncident(d.Asker) == "first":
+					return conduct{answer: l.page(d)}
+				case d.To < 5:
+					return conduct{answer: lastedFromDay(2*ledgerDay, 96+97-honest)}
+				}
+				return conduct{answer: lastedFromDay(2*ledgerDay, honest)}
+			}
+			l.pages["first"] = ledgerLasted(ledgerDay, 53)
+			l.ask("p", "first")
+			if q := l.await(l.ask("p", "later"), time.Minute); q == nil || l.paidOn("p") != want {
+				t.Fatalf("at %d hours it has had %d, and the later part is %s", honest, l.paidOn("p"), ledgerTell(q))
+			}
+		}
+	}
+}
+
+// The correction changes nothing under the first part's terms, so the answer itself is borne out.
+func TestAnAppealCorrectsALaterPartUnderItsOwnTerms(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		first, corrected int
+		paid             int64
+	}{{201, 200, 3000}, {200, 201, 8000}, {201, 201, 8000}} {
+		l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"threshold":200,"payout":9000}}`)
+		l.claim("p", ledgerLasted(ledgerDay, 53))
+		l.pages["later"] = ledgerLasted(3*ledgerDay, c.first)
+		id := l.ask("p", "later")
+		(&newsroom{stage: l}).accept(id)
+		l.pages["later"] = ledgerLasted(3*ledgerDay, c.corrected)
+		l.must("payer", record.Appeal, id.String(), "")
+		if q := l.await(id, 5*time.Minute); q == nil || q.Paid != c.paid || (q.Appeals[0].Result == certificate.Lost) != (c.first == c.corrected) {
+			t.Errorf("corrected from %d hours to %d, it is %s", c.first, c.corrected, ledgerTell(q))
+		}
 	}
 }
 
@@ -553,5 +656,16 @@ func TestAnAppealDoesNotTakeALaterClosureForACorrection(t *testing.T) {
 	l.must("payer", record.Appeal, id.String(), "")
 	if q := l.await(id, 5*time.Minute); !inConflict(q) {
 		t.Errorf("another closure decided it: %s", ledgerTell(q))
+	}
+}
+
+// The first part's terms fail on any closure over 96 hours. They need not count, so they take nothing from a later part.
+func TestEarlierTermsThatFailVoidNoLaterPart(t *testing.T) {
+	t.Parallel()
+	source := strings.Replace(ledgerByIncident, "4 * params.payout", "4 * params.payout / (params.threshold - 48)", 1)
+	l := ledgerAmended(t, source, record.Amend, `{"params":{"threshold":49}}`)
+	l.claim("p", ledgerLasted(ledgerDay, 53))
+	if q := l.tryClaim("p", ledgerLasted(3*ledgerDay, 200)); q == nil || q.Paid != 3000 {
+		t.Errorf("it is %s", ledgerTell(q))
 	}
 }

@@ -56,9 +56,9 @@ func TestALossThatMayBePartOfAnotherIsPaidOnceWhenMoreIsKnown(t *testing.T) {
 	}{
 		"dated apart":              {[]string{strikeWorth(first+90, 10), strikeWorth(first, 10)}, 20000},
 		"a later part dated apart": {[]string{strikeWorth(first+100, 10), strikeWorth(first, 10), strikeWorth(first-40, 11)}, 21000},
-		"dated within":             {[]string{strikeWorth(first+62, 10), strikeWorth(first+110, 5)}, 15000},
-		"an earlier part as great": {[]string{strikeWorth(first-40, 10)}, 10000},
-		"a trifle on that day":     {[]string{strikeWorth(first+90, 1), strikeWorth(first+62, 10), strikeWorth(first+90, 1)}, 11000},
+		"dated within":             {[]string{strikeWorth(first+62, 10), strikeWorth(first+110, 5)}, 10000},
+		"an earlier loss as great": {[]string{strikeWorth(first-40, 10)}, 20000},
+		"a trifle on that day":     {[]string{strikeWorth(first+90, 1), strikeWorth(first+62, 10), strikeWorth(first+90, 1)}, 10000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newScaled(t, "")

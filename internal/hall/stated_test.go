@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -44,7 +43,7 @@ func TestADoubtfulDayIsNotCalledADisagreement(t *testing.T) {
 	l.skipTo(40 * ledgerDay)
 	l.claimWith("p", `{"incident":"first"}`, strikeAt(700))
 	l.allAnswer(strikeOn(772, 60))
-	if q := l.await(l.ask("p", "second"), 10*time.Minute); q.Cause != certificate.BeginningInDoubt {
+	if q := l.await(l.ask("p", "second"), 10*time.Minute); !isInDoubt(q) {
 		t.Errorf("every seat agreed, and it is %s", tellOf(q))
 	}
 }

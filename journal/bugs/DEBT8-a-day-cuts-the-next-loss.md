@@ -1,6 +1,6 @@
 # DEBT8: a loss once known by its day cut the next one for good
 
-Open. Found by a tester of payments.
+Found by a tester of payments.
 
 **How it showed.** Final answers put two losses 97 hours apart, but the second got only what it added to the first.
 
@@ -9,4 +9,6 @@ Open. Found by a tester of payments.
 **What was tried.** A claim that gave a moment in that span, and accounted for all of the event's money, became its anchor. That paid this case in full.
 But the claim may be on another loss within the span, and validators see the two alike. `TestWhatIsSettledInDoubtIsWhatIsOwed` then found one incident paid twice, so it was undone.
 
-**Test.** `TestALossThatIsDatedBetterNoLongerCutsTheNext` is expected to fail.
+**Fix.** In [the ledger](../one-sum.md), the better date is one more loss, which is apart from the next. Nothing needs to know that it is the same one.
+
+**Test.** `TestALossThatIsDatedBetterNoLongerCutsTheNext`.

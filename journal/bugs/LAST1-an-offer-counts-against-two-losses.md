@@ -10,6 +10,6 @@ Found by a tester of the fixes to holds and offers.
 
 **A wrong guess.** To count the copy only against claims that are mere offers would not do. The second loss is one, since both editions share the day of a move.
 
-**What is left** is open, as [LEFT3](LEFT3-an-offer-covers-two-losses.md). If the later loss is claimed before the earlier, it is `already_paid` at the time, and is paid only when it is claimed again.
+**What was left** became [LEFT3](LEFT3-an-offer-covers-two-losses.md). [The ledger](../one-sum.md) has since replaced events and their loans, which ends both.
 
-**Test.** `TestAnOfferThatIsLentCountsOnlyWithinTheBorrowersHours`.
+**Test.** `TestAnOfferCountsAgainstOneOfTwoLosses`.
