@@ -1,118 +1,125 @@
 package accounts
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/rules/ledger"
 	"github.com/tallyhall/tallyhall/internal/rules/payout"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
-// A trace is a carried incident, with the results that were settled as part of it. No result names its incident, so they are matched again, in order.
-type trace struct {
-	stream.Incident
-	results []stream.Result
-	arrears int64 // that were its own, paid or not
-	unsure  bool  // some of those results may be another's, or some arrears its own
-}
+// An upgrade fills each ledger from its policy's final results, which are sealed, and not from the tallies that earlier
+// rules kept. Each result is entered once, in its order. It counts for the award that it shows, and never for more.
 
-func (t *trace) highest() (award int64) {
-	for _, r := range t.results {
-		award = max(award, r.Award)
-	}
-	return award
-}
-
-func (t *trace) shortfall() int64 {
-	short := t.Award
-	for _, r := range t.results {
-		short -= r.Paid
-	}
-	return short
-}
-
-func (b *Books) traceIncidents(p *stream.Policy) []*trace {
-	traces := make([]*trace, len(p.Incidents))
-	for i, in := range p.Incidents {
-		traces[i] = &trace{Incident: in}
-	}
-	arrears := p.Arrears
-	for _, r := range p.Results {
-		if strings.Contains(r.Note, "paid_arrears") { // It does not say how much was its own.
-			arrears, r.Paid = plus(arrears, r.Paid), 0
+// loadResults gives a policy what it has been awarded. It reports whether it could read every result that was paid.
+func (b *Books) loadResults(c *Contract, p *stream.Policy) (isWhole bool) {
+	switch template := b.Template(c.Template).parsed; {
+	case template.PaysByIncident():
+		return len(p.Results) == 0 || b.replay(c, p.Results, p.Arrears)
+	case template.Sole() && p.Sole != nil:
+		c.Had = &payout.Tally{Awarded: p.Sole.Award}
+		for _, r := range p.Results {
+			c.Had.Paid = plus(c.Had.Paid, r.Paid)
 		}
-		if r.Award == 0 {
-			continue
+		c.Had.Owed = plus(c.Had.Paid, p.Sole.Withheld)
+		b.loadProvisional(p)
+	}
+	return true
+}
+
+// replay counts arrears as paid, since their payer was told to settle them. The caller stores the policy.
+func (b *Books) replay(c *Contract, results []stream.Result, arrears int64) (isWhole bool) {
+	l, paid, last := b.ledgerOf(c), make([]int64, len(c.History)), 0
+	isWhole = true
+	for _, r := range results {
+		f, err := b.lossOfResult(c, r)
+		if r.Paid > 0 && len(l.EntriesOf(f)) == 0 {
+			f, isWhole = b.asPaid(c, l, f, r), isWhole && err == nil
 		}
-		among := incidentsOf(b.Template(r.Template).parsed, r, traces)
-		for _, t := range among {
-			t.results, t.unsure = append(t.results, r), t.unsure || len(among) > 1 || r.Revision < 0 || r.Revision >= len(p.History)
-		}
+		l.Claim(f)
+		paid[r.Revision], last = plus(paid[r.Revision], r.Paid), r.Revision
 	}
-	shareOut(arrears, traces)
-	return traces
+	paid[last] = plus(paid[last], arrears)
+	if !b.paysByThePiece(c) { // Such a ledger counts the awards that settle.pay has been given, and not the money.
+		l.Carry(paid, b.Now.Unix/1000)
+	}
+	if l.Longest > 0 || l.Paid > 0 {
+		b.keepLedger(c, l)
+	}
+	return isWhole
 }
 
-// shareOut gives a policy's arrears to the incident that was paid short. Rules 2 kept one sum, so of several nobody can tell whose it was.
-func shareOut(arrears int64, traces []*trace) {
-	if arrears == 0 {
-		return
-	}
-	short := those(traces, func(t *trace) bool { return t.unsure || t.shortfall() > 0 })
-	for _, t := range short {
-		t.arrears, t.unsure = min(arrears, t.shortfall()), t.unsure || len(short) > 1
-	}
-}
-
-func those(traces []*trace, wanted func(*trace) bool) []*trace {
-	return slices.DeleteFunc(slices.Clone(traces), func(t *trace) bool { return !wanted(t) })
-}
-
-// incidentsOf returns those that a result may have been settled as part of, given the results before it.
-func incidentsOf(template *contract.Template, r stream.Result, traces []*trace) []*trace {
+// lossOfResult returns a result as a ledger takes it. Under any other version that could count, it is worth what they award its answer, up to its own award.
+func (b *Books) lossOfResult(c *Contract, r stream.Result) (ledger.Finding, error) {
+	template := b.Template(r.Template).parsed
 	answer, err := template.ParseResult(r.Answer)
-	if err != nil || len(traces) <= 1 {
-		return traces
+	if err != nil {
+		return ledger.Finding{}, err
 	}
-	span := template.Span(answer)
-	in := template.IncidentAt(span.First)
-	byAnchor := func(t *trace, at int64) int { return cmp.Compare(t.Anchor, at) }
-	from, _ := slices.BinarySearchFunc(traces, span.First-in.Reach()-in.Tolerance, byAnchor)
-	to, _ := slices.BinarySearchFunc(traces, span.Last+in.Reach()+in.Tolerance+1, byAnchor)
-	around := traces[from:to]
-	meets := func(first, last, slack int64) bool { return first-slack <= span.Last && span.First <= last+slack }
-	begun := those(around, func(t *trace) bool { return (t.results == nil || t.unsure) && meets(t.Anchor, t.Anchor, in.Tolerance) })
-	joined := those(around, func(t *trace) bool {
-		return t.results != nil && t.Award >= r.Award && meets(t.First, t.Last, 2*in.Tolerance)
-	})
-	switch {
-	case len(joined) > 0 && strings.Contains(r.Note, payout.Difference):
-		return chosen(joined, begun, span, in.Within)
-	case len(begun) > 0:
-		return begun
-	case len(around) > 0: // An offered edition's beginning leaves no mark on an incident.
-		return around
+	// A result does not say when its loss was first seen reported, which is seldom long after the question.
+	ask := &Ask{Contract: c.ID, Unix: r.AskedAt, Seen: r.AskedAt, Version: len(c.History), Edition: c.Edition(c.movesBefore(r))}
+	ask.Args = r.Args
+	if ask.Case, err = c.Case(template, ask); err != nil {
+		return ledger.Finding{}, err
 	}
-	return traces
+	found := contract.Ruled{Answer: answer, Shown: answer, Began: template.Span(answer), Ruling: contract.Ruling{Award: r.Award, Terms: r.Revision}}
+	for _, earlier := range ask.Case.Earlier(answer) {
+		if earlier.Terms != r.Revision {
+			found.Earlier = append(found.Earlier, contract.Ruling{Award: min(earlier.Award, r.Award), Terms: earlier.Terms})
+		}
+	}
+	f, _, err := b.lossOn(c, ask, found)
+	return f, err
 }
 
-// chosen returns the incident that a later result joined: the one that had had the most, or under rules 1 the nearest.
-// Past that one's hours, it may instead have joined another, or have begun its own.
-func chosen(joined, begun []*trace, span contract.Span, within int64) []*trace {
-	distance := func(t *trace) int64 { return max(span.Last-t.Anchor, t.Anchor-span.First) }
-	best := slices.MaxFunc(joined, func(a, b *trace) int {
-		if a.Loose {
-			return cmp.Compare(distance(b), distance(a))
+// movesBefore returns the edition that a result was asked under: the one that it names, or else the newest at that time.
+func (c *Contract) movesBefore(r stream.Result) (moves int) {
+	if _, named := cutEdition(r.Args); named != nil {
+		e, _ := c.editionFor(r.Args) // It may have been replaced since.
+		return e.Moves
+	}
+	for moves < len(c.Moves) && (c.Moves[moves].At <= r.AskedAt || c.Moves[moves].Template != r.Template) {
+		moves++
+	}
+	for moves > 0 && c.Under(c.Edition(moves)).Template != r.Template { // It was asked in the block of a move, and before it.
+		moves--
+	}
+	return moves
+}
+
+// asPaid mends a finding that was paid, and that today's rules would not count. It takes any edition's word, and then, if it must,
+// only the part of the span that the paying version covers. If the ledger lacked the loss, it could be paid again once a surplus is forgiven.
+func (b *Books) asPaid(c *Contract, l *ledger.Ledger, f ledger.Finding, r stream.Result) ledger.Finding {
+	f.Judges = nil
+	if len(l.EntriesOf(f)) > 0 {
+		return f
+	}
+	template := b.Template(c.Template)
+	cover, beginningFrom := c.Covers(template, len(c.History))[r.Revision], c.beginnings(template.parsed)
+	f.Lo, f.Hi = max(f.Lo, beginningFrom(cover.From)), min(f.Hi, beginningFrom(cover.Until)-1)
+	if f.Lo > f.Hi {
+		return ledger.Finding{}
+	}
+	return f
+}
+
+// Balance returns how much more a policy that pays by the incident owes than it has paid. That is 0, but for one
+// that earlier rules paid. Later claims bring what is owed, and a surplus counts against the losses from before the upgrade.
+func (c *Contract) Balance() int64 {
+	if c.Ledger == nil {
+		return 0
+	}
+	return c.Ledger.Owed - c.Ledger.Paid
+}
+
+// loadProvisional notes the one award of a policy that pays once, if earlier rules gave it on bounds.
+func (b *Books) loadProvisional(p *stream.Policy) {
+	for _, r := range slices.Backward(p.Results) {
+		if !p.IsRefined && (r.Paid > 0 || !strings.Contains(r.Note, payout.AlreadyPaid)) {
+			b.noteProvisional(p.ID, provisional{Ruling: contract.Ruling{Award: r.Award, Terms: r.Revision, Note: r.Note}, Args: r.Args, Answer: r.Answer})
+			return
 		}
-		return cmp.Compare(a.highest(), b.highest())
-	})
-	if distance(best) <= within && !slices.ContainsFunc(joined, func(t *trace) bool { return t.unsure }) {
-		return []*trace{best}
 	}
-	if own := those(begun, func(t *trace) bool { return t.results == nil && distance(t) == 0 }); len(own) > 0 && distance(best) > within {
-		return own
-	}
-	return append(joined, those(begun, func(t *trace) bool { return !slices.Contains(joined, t) })...)
 }

@@ -145,11 +145,11 @@ func TestOneSiteOfTwoCannotHaveAnIncidentPaidTwice(t *testing.T) {
 			a, b    time.Duration
 			paid    int64
 			inDoubt bool
-		}{{10, 14, 100, false}, {10, 14, 0, false}, {14, 14, 0, false}, {42, 42, 0, true}, {30, 33, 0, false}, {80, 83, 100, false}} {
+		}{{10, 14, 100, false}, {10, 14, 0, false}, {42, 42, 0, true}, {14, 14, 0, false}, {42, 42, 0, false}, {30, 33, 0, false}, {80, 83, 100, false}} {
 			n.sites = []string{began(claim.a*time.Second, "gale").answer, began(claim.b*time.Second, "gale").answer}
 			n.run(time.Minute)
 			q := n.end(n.claimOn("dated"), time.Minute)
-			if q.Paid != claim.paid || (q.Reason == certificate.InDoubt) != claim.inDoubt {
+			if q.Paid != claim.paid || isInDoubt(q) != claim.inDoubt {
 				t.Errorf("among %d, claim %d was paid %d: %s", validators, i, q.Paid, q.Reason)
 			}
 		}

@@ -72,6 +72,7 @@ type Payment struct {
 	Paid    int64
 	Owed    int64 // by the policy in all, with this claim
 	Before  int64 // what the policy had paid
+	Worth   int64 // of its greatest entry
 	Due     int64 // what the claim adds to the awards of the losses that are apart
 	IsNew   bool  // it added an entry
 	InDoubt bool  // it might have been paid more, if its own beginning and those near it were known exactly
@@ -82,13 +83,13 @@ func (l *Ledger) Claim(f Finding) Payment {
 	if len(f.Values) == 0 {
 		return Payment{Owed: l.Owed, Before: l.Paid}
 	}
-	l.forgiveBefore(f.Lo)
+	l.prepareFor(f.Lo)
 	entries, most := l.EntriesOf(f), Value{}
 	for _, e := range entries {
 		most = most.orMore(e.Value)
 	}
 	hoped, owed := l.mostIfExact(f), l.Owed
-	p := Payment{Before: l.Paid}
+	p := Payment{Before: l.Paid, Worth: most.Worth}
 	if entries = l.lacking(entries); len(entries) > 0 {
 		p.Due, p.IsNew = min(l.enter(entries), most.Award), true
 		l.Owed = l.owedWith(0, 0)
@@ -99,6 +100,13 @@ func (l *Ledger) Claim(f Finding) Payment {
 	return p
 }
 
+// prepareFor readies the ledger for a loss that began at some time. What is owed is worked out
+// again, since a policy that the rules no longer take may have been given other limits in a move.
+func (l *Ledger) prepareFor(began int64) {
+	l.Owed = l.owedWith(0, 0)
+	l.forgiveBefore(began)
+}
+
 func (v Value) orMore(o Value) Value {
 	return Value{Award: max(v.Award, o.Award), Worth: max(v.Worth, o.Worth)}
 }
@@ -106,7 +114,7 @@ func (v Value) orMore(o Value) Value {
 // Left returns what one more loss under a version would add, however great it was, if it began apart from all others.
 // It forgives a surplus as that loss would, so the ledger must not be stored afterward.
 func (l *Ledger) Left(version int) int64 {
-	l.forgiveBefore(NoLimit)
+	l.prepareFor(NoLimit)
 	return l.owedWith(version, NoLimit) - l.Owed
 }
 
