@@ -116,6 +116,10 @@ const (
 
 	// heaviestLedger is the most entries that an owner's own questions may leave one claim to go through.
 	heaviestLedger = 2048
+
+	// One vague loss can join all storms. A claim then goes through every entry, once for each choice
+	// that it follows. widestLedger bounds that product. Reading and storing an entry costs as much as entryChoices do.
+	widestLedger, entryChoices = 1 << 20, 16
 )
 
 // ledgerWork returns the price of all that a ledger has done since it was opened.
@@ -132,23 +136,26 @@ func (b *Books) chargeLedger(ask *Ask, work time.Duration) {
 }
 
 var (
-	ledgerFull = refusal(Forbidden, "contract", "it has %d losses that overlap, so its owner may ask no more; its claimants and its watch still can", heaviestLedger)
+	ledgerFull = refusal(Forbidden, "contract", "its ledger has too many losses that overlap, or could, so its owner may ask no more; its claimants and its watch still can")
 	ledgerBusy = refusal(Full, "contract", "its owner has as many questions open on it as its ledger could take; retry when some have ended")
 )
 
 // roomInLedger refuses an owner's question that could make a ledger too dear. No final finding is ever left out, so that must be
 // done now. Under one version, a claim's work only grows as the entries do. Under more it can grow as their square, and a question can add an entry for each version.
 func (c *Contract) roomInLedger(ask *Ask) *Refusal {
-	weight := 0
+	var account ledger.Account
 	if c.Ledger != nil {
-		weight = c.Ledger.Weight()
+		account = *c.Ledger
+	}
+	isTooDear := func(more int) bool {
+		return account.Weight()+more >= heaviestLedger || account.Entries*(account.Mixed()+more+entryChoices) >= widestLedger
 	}
 	switch {
 	case ask.App != c.Owner:
 		return nil
-	case weight >= heaviestLedger:
+	case isTooDear(0):
 		return ledgerFull
-	case weight+c.OwnerOpen*len(c.History) >= heaviestLedger:
+	case isTooDear(c.OwnerOpen * len(c.History)):
 		return ledgerBusy
 	}
 	return nil

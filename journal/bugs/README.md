@@ -884,6 +884,10 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [STRAY3](STRAY3-a-stranger-could-tell-an-open-question.md): a stranger could tell whether a private question was open
 - [STRAY4](STRAY4-a-replay-is-half-made.md): after a recovery, a held webhook's replay that got 503 was half made
 - [STRAY5](STRAY5-few-readers-and-a-wrong-model.md): a link that few could read, and one wrong model, voided a true claim in seconds
+- [ONESUM1](ONESUM1-a-vague-loss-joins-every-storm.md): one vague loss took a ledger past its bound
+- [ONESUM2](ONESUM2-a-needed-move-docks-a-renewal.md): the move that an upgrade needs took money from a renewal
+- [ONESUM3](ONESUM3-a-surplus-swallows-a-vague-loss.md): an upgrade's surplus swallowed a later loss that was first dated vaguely
+- [ONESUM4](ONESUM4-a-payer-is-its-own-holder.md): a payer that is its own holder has no bound on a claim's work
 - [TWIN6](TWIN6-an-appeal-is-not-carried-back.md): a holder's appeal was not carried to the old edition
 - [TWIN7](TWIN7-a-twin-is-paid-after-a-raised-threshold.md): a twin was paid for nothing, if the threshold had just been raised
 - [TWIN1](TWIN1-a-payer-wins-against-itself.md): a payer voided an accepted claim by winning an appeal against itself

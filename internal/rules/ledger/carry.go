@@ -1,10 +1,13 @@
 package ledger
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
-// carried is what a ledger remembers of an upgrade at which its policy had been paid more than it owes.
+// carried is what a ledger remembers of an upgrade. Its policy may have been paid more than it owes, then or after the move that it needs.
 //
-// That surplus counts only against the losses that began by Until. The first later loss forgives
+// That surplus counts only against the losses that began by Until. The first loss that may be later forgives
 // what is left of it. It then comes off the limit of the period that paid it, so that no period passes its limit.
 type carried struct {
 	_        struct{} `cbor:",toarray"`
@@ -32,16 +35,24 @@ func (l *Ledger) Carry(paid []int64, now int64) {
 		}
 		l.Paid, c.Periods[i].Paid = plus(l.Paid, sum), plus(c.Periods[i].Paid, sum)
 	}
-	if l.Paid > l.Owed {
-		l.Carried = c
-	}
+	l.Carried = c
 }
 
-// forgiveBefore forgives a surplus, if a loss that began at some time is too late for it to count against.
-func (l *Ledger) forgiveBefore(began int64) {
-	if l.Carried == nil || l.Carried.Forgiven || began <= l.Carried.Until {
-		return
-	}
+// hasSurplusBefore reports whether a loss that began at some time is too late for a surplus, which has yet to be forgiven, to count against.
+func (l *Ledger) hasSurplusBefore(began int64) bool {
+	return l.Carried != nil && !l.Carried.Forgiven && began > l.Carried.Until
+}
+
+// wouldAdd reports whether the policy would owe more with the entries of one finding. It tries them on a copy.
+func (l *Ledger) wouldAdd(entries []Entry) bool {
+	trial := *l
+	trial.Parts, trial.held, trial.stored = slices.Clone(l.Parts), slices.Clone(l.held), maps.Clone(l.stored)
+	trial.Suppose(slices.Clone(entries))
+	l.steps = trial.steps
+	return trial.Owed > l.Owed
+}
+
+func (l *Ledger) forgive() {
 	forgiven, rest := &carried{Forgiven: true}, l.Paid-l.Owed
 	for _, o := range l.Carried.Periods {
 		if o.Surplus = min(rest, o.Paid); o.Surplus > 0 {

@@ -19,6 +19,7 @@ type Account struct {
 	Paid, Owed int64
 	Parts      []part // by version, up to the last that has any loss
 	Longest    int    // the most entries that a storm has had
+	Entries    int    // in all its storms
 	Carried    *carried
 }
 
@@ -59,12 +60,14 @@ func Open(terms []Terms, hours int64, account Account, shelf Shelf) *Ledger {
 func (l *Ledger) Steps() int { return l.steps }
 
 // Weight is the most entries that one claim may have to go through.
-func (a *Account) Weight() int {
-	weight := a.Longest
+func (a *Account) Weight() int { return a.Longest + a.Mixed() }
+
+// Mixed counts the entries of the storms that reach across a change of terms. A claim may have to follow a choice for each.
+func (a *Account) Mixed() (entries int) {
 	for _, p := range a.Parts {
-		weight += p.Mixed
+		entries += p.Mixed
 	}
-	return weight
+	return entries
 }
 
 // A Payment is what one claim comes to.
@@ -85,6 +88,9 @@ func (l *Ledger) Claim(f Finding) Payment {
 	}
 	l.prepareFor(f.Lo)
 	entries, most := l.EntriesOf(f), Value{}
+	if l.hasSurplusBefore(f.Hi) && l.wouldAdd(entries) { // It may be a later loss. If it bore the surplus, no better date could bring that back.
+		l.forgive()
+	}
 	for _, e := range entries {
 		most = most.orMore(e.Value)
 	}
@@ -104,7 +110,9 @@ func (l *Ledger) Claim(f Finding) Payment {
 // again, since a policy that the rules no longer take may have been given other limits in a move.
 func (l *Ledger) prepareFor(began int64) {
 	l.Owed = l.owedWith(0, 0)
-	l.forgiveBefore(began)
+	if l.hasSurplusBefore(began) {
+		l.forgive()
+	}
 }
 
 func (v Value) orMore(o Value) Value {
@@ -168,6 +176,7 @@ func (l *Ledger) count(s *Storm, sign int) {
 	for len(l.Parts) <= s.Hull.First {
 		l.Parts = append(l.Parts, part{})
 	}
+	l.Entries += sign * len(s.Entries)
 	if p := &l.Parts[s.Hull.First]; s.Hull.First == s.Hull.Last {
 		p.Plain.add(int64(sign) * s.Hull.Value.Worth)
 	} else {
