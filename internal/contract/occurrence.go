@@ -111,9 +111,11 @@ func (p AskedPeriod) inPrompt() string {
 type Placement uint8
 
 const (
-	Inside     Placement = iota // or it has no time, as when it did not happen
+	Inside     Placement = iota // or there is no period, or no event
+	Timeless                    // it has no time, as when it did not happen
 	Straddling                  // its time is too vague to tell
-	Outside                     // so it is another occurrence
+	Before                      // so it is another occurrence
+	After                       // likewise
 )
 
 // Place returns an answer with all that the period lets one infer of its time, and where that lies.
@@ -122,12 +124,18 @@ func (t *Template) Place(a Answer, p AskedPeriod) (Answer, Placement) {
 		return a, Inside
 	}
 	adopted, err := t.adopt(a)
-	if err != nil || adopted.Inconclusive() != "" || !t.rules[t.asks.field].applies(&adopted.body.checked) {
+	if err != nil || adopted.Inconclusive() != "" {
 		return a, Inside
 	}
+	if !t.rules[t.asks.field].applies(&adopted.body.checked) {
+		return a, Timeless
+	}
 	when, from, until := spanOf(adopted.body.checked.values[t.asks.field]), float64(p.From.Unix()), float64(p.Until.Unix())
-	if when.high < from || when.low > until {
-		return a, Outside
+	switch {
+	case when.high < from:
+		return a, Before
+	case when.low > until:
+		return a, After
 	}
 	if when.low < from && p.NeverBefore {
 		when.low = from
@@ -152,5 +160,5 @@ func (c *Case) mayBeOfAnotherTime(a Answer) bool {
 	p, err := c.template.asks.fill(c.scope())
 	p.NeverBefore = false // A seat has applied that to whatever it votes for.
 	_, where := c.template.Place(a, p)
-	return err != nil || where != Inside
+	return err != nil || where != Inside && where != Timeless
 }

@@ -20,6 +20,13 @@ func Within(template *contract.Template, period contract.AskedPeriod, standing c
 		return pages
 	}
 	pages = slices.Clone(pages)
+	placeOf := func(a contract.Answer) contract.Placement {
+		_, where := template.Place(a, period)
+		return where
+	}
+	if slices.ContainsFunc(pages, func(p Page) bool { return placeOf(p.Own.Answer) == contract.Before }) {
+		period.NeverBefore = false // By this site's own word, it has happened before.
+	}
 	var inside []contract.Answer // the site's reports that surely answer the question
 	for i := range pages {
 		own, where := template.Place(pages[i].Own.Answer, period)
@@ -28,19 +35,22 @@ func Within(template *contract.Template, period contract.AskedPeriod, standing c
 		}
 	}
 	inQuestion := inside
-	if inside == nil && !standing.IsZero() {
+	if inside == nil && !standing.IsZero() && placeOf(standing) != contract.Timeless {
 		inQuestion = []contract.Answer{standing}
 	}
 	// place makes a reading silent if it does not count, and reports whether it counts though it may be of another occurrence.
 	place := func(r *Reading, isMarked bool) (mayBeOther bool) {
 		var where contract.Placement
 		r.Answer, where = template.Place(r.Answer, period)
-		if where == contract.Inside {
+		switch where {
+		case contract.Inside:
 			return false
+		case contract.Timeless: // "It was called off" does not say which launch it means.
+			return !isMarked
 		}
 		isMarked = isMarked || revision.MatchString(strings.ToLower(r.Passage))
 		mayRedate := func(report contract.Answer) bool { return isMarked || !template.DatedApart(report, r.Answer) }
-		if where == contract.Straddling && inside == nil || slices.ContainsFunc(inQuestion, mayRedate) {
+		if where == contract.Straddling && inQuestion == nil || slices.ContainsFunc(inQuestion, mayRedate) {
 			return true
 		}
 		*r = Reading{}
@@ -49,10 +59,11 @@ func Within(template *contract.Template, period contract.AskedPeriod, standing c
 	for i := range pages {
 		p := &pages[i]
 		place(&p.Rest, false)
-		p.mayBeOther = place(&p.Own, p.IsCorrection || p.WasCited && inside == nil)
-		if p.mayBeOther && inside != nil {
+		mayBeOther := place(&p.Own, p.IsCorrection || p.WasCited && inside == nil)
+		if mayBeOther && (inside != nil || inQuestion != nil && placeOf(p.Own.Answer) == contract.Timeless) {
 			p.Role = max(p.Role, Objects)
 		}
+		p.mayBeOther = mayBeOther || period.NeverBefore && p.Own.isVague() // An earlier page may show that it has happened before.
 	}
 	return pages
 }

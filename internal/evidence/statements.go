@@ -14,6 +14,7 @@ func (v *Voice) state(template *contract.Template, articles *contract.Articles, 
 	reports := reportsOf(template, pages, v.Stating)
 	statements := slices.Clip(reports)
 	var unquoted []int
+	var echo Statement // a vague follow-up that agrees with the report, and may yet tell of another incident
 	for _, i := range v.Stating {
 		for _, r := range pages[i].objections() {
 			answer, objects := whole(template, r, reports, r == pages[i].Own)
@@ -21,6 +22,8 @@ func (v *Voice) state(template *contract.Template, articles *contract.Articles, 
 			isRepeated := slices.ContainsFunc(statements, func(s Statement) bool { return same(template, s.Answer, answer) })
 			isOfReport := slices.ContainsFunc(reports, func(s Statement) bool { return template.BeginTogether(s.Answer, answer) })
 			switch {
+			case isSatisfied && r.isVague() && r == pages[i].Own && echo.Answer.IsZero():
+				echo = Statement{withOwnDate(template, reports[0].Answer, r), r.Passage, i}
 			case !objects || isSatisfied || isRepeated || !isOfReport && template.BeginsOutside(answer, articles):
 			case r.Passage == "" && reports != nil:
 				unquoted = append(unquoted, i)
@@ -29,9 +32,12 @@ func (v *Voice) state(template *contract.Template, articles *contract.Articles, 
 			case answer.IsZero():
 				v.blame(i, Fault{record.Disputed, r.Passage})
 			default:
-				statements = append(statements, Statement{answer, r.Passage, i})
+				statements = append(statements, Statement{withOwnDate(template, answer, r), r.Passage, i})
 			}
 		}
+	}
+	if len(statements) == 1 && !echo.Answer.IsZero() && template.Span(echo.Answer) != template.Span(statements[0].Answer) {
+		statements = append(statements, echo)
 	}
 	slices.SortStableFunc(statements[len(reports):], func(a, b Statement) int { return byBytes(template, a, b) })
 	if len(statements) > MaxStatements {

@@ -127,7 +127,7 @@ func resultOf(t *testing.T, template string, pages []telling) string {
 	switch {
 	case ruled.Ruling.Award > 0:
 		return pays
-	case ruled.Waits, c.Resolve(ruled.Answer).Inconclusive() != "", ruled.Ruling.High > 0, ruled.Ruling.Notes(contract.NotWorkedOut):
+	case ruled.Waits, c.Resolve(ruled.Answer).Inconclusive() != "", ruled.Ruling.Notes(contract.AcrossThreshold), ruled.Ruling.Notes(contract.NotWorkedOut):
 		return staysOpen
 	}
 	return denies

@@ -65,10 +65,13 @@ const usualSites = 8
 // hear appends the sites that are not silent to left, which is empty.
 func (f Form) hear(vote []Voice, old *Ruling, left []Voice) hearing {
 	h := hearing{Form: f, old: old, quorum: f.Quorum, left: left}
-	if old != nil {
+	if old != nil || slices.ContainsFunc(vote, f.hasVagueDoubt) {
 		vote = slices.Clone(vote)
 	}
 	for i, v := range vote {
+		if f.hasVagueDoubt(v) {
+			vote[i] = f.datingDoubts(v)
+		}
 		if old != nil && v.Kind == Speaks && !f.beganNear(v.Statements[0], old.Answer) {
 			vote[i] = Voice{Kind: Unclear} // It may correct the date, or tell of the next incident.
 		}

@@ -72,25 +72,64 @@ func (f Form) lend(voices []Voice, isVague vagueness, when Bounds) []Voice {
 	return voices
 }
 
-// lenders returns the sites that are not vague, and the time that a majority and a quorum of those vouch for, if they do.
-func (h hearing) lenders(voices []Voice, quorum int, isVague vagueness) (others []Voice, when Bounds, ok bool) {
+// hasVagueDoubt reports whether one of a site's doubts has a vague time, which holds its report's.
+func (f Form) hasVagueDoubt(v Voice) bool {
+	return len(v.Statements) > 1 && slices.ContainsFunc(v.Statements[1:], func(s Statement) bool { return f.isVagueDoubt(s, v.Statements[0]) })
+}
+
+func (f Form) isVagueDoubt(doubt, report Statement) bool {
+	own := f.when(doubt)
+	return IsVague(own) && own.join(f.when(report)) == own
+}
+
+// datingDoubts gives such doubts their report's time, so that a follow-up stops no payment merely by having no date.
+func (f Form) datingDoubts(v Voice) Voice {
+	report := v.Statements[0]
+	v.Statements = slices.Clone(v.Statements)
+	for i, s := range v.Statements[1:] {
+		if f.isVagueDoubt(s, report) {
+			s.orWhen = new(f.when(s))
+			v.Statements[1+i] = f.withWhen(s, f.when(report))
+		}
+	}
+	return v
+}
+
+// datedByEarners gives a payment the time of the sites whose own words earn it. A vague site bears out events that are far apart,
+// so its figure could otherwise be paid under the date of another event, which is within the cover or has not been paid yet.
+func (h hearing) datedByEarners(r Ruling, voices []Voice, quorum int, terms Terms, unheard Sums) Ruling {
+	earners := slices.DeleteFunc(slices.Clone(voices), func(v Voice) bool {
+		own := endsOf(h, []Voice{v}, nil, anySum, unheard, func(s Statement) Sums { return h.worth(s, terms) })
+		return own.least[0] < r.Low
+	})
+	if len(earners) < quorum {
+		r.Low = 0
+		return r
+	}
+	k := min(needed(len(voices), quorum), len(earners))
+	r.Answer = h.withWhen(r.Answer, endsOf(h, earners, nil, Anything, Anything, h.when).middle(k))
+	return r
+}
+
+// lenders returns the sites that are not vague, and whether a majority and a quorum of those vouch for a time.
+func (h hearing) lenders(voices []Voice, quorum int, isVague vagueness) (others []Voice, ok bool) {
 	others = slices.DeleteFunc(slices.Clone(voices), func(v Voice) bool { return h.reports(v, isVague) })
 	if len(others) == len(voices) || len(others) < quorum {
-		return nil, when, false
+		return nil, false
 	}
-	when = endsOf(h, others, nil, Anything, Anything, h.when).middle(needed(len(others), quorum))
-	return others, when, isDate(when)
+	return others, isDate(endsOf(h, others, nil, Anything, Anything, h.when).middle(needed(len(others), quorum)))
 }
 
 // rankVague ranks some sites, of which at least one is vague.
 func (h hearing) rankVague(voices []Voice, quorum int, terms Terms, unheard Sums) Ruling {
 	var found []Ruling
 	for _, isVague := range degrees {
-		others, when, ok := h.lenders(voices, quorum, isVague)
+		others, ok := h.lenders(voices, quorum, isVague)
 		if !ok {
 			continue
 		}
 		r := h.rankAsSaid(others, quorum, terms, unheard)
+		when := h.when(r.Answer)
 		r = r.either(h.rankAsSaid(h.lend(voices, isVague, when), quorum, terms, unheard))
 		r.Answer = h.withWhen(r.Answer, when)
 		found = append(found, r)
@@ -99,10 +138,12 @@ func (h hearing) rankVague(voices []Voice, quorum int, terms Terms, unheard Sums
 	if found == nil {
 		return asSaid
 	}
-	if !h.combinesUndated(voices) {
-		found = append(found, asSaid) // Vague sites may prove a payment by themselves, as two do that name a month within the cover.
+	// Vague sites may prove a payment by themselves, as two do that name a month within the cover. Or they may leave one open.
+	best := payingMost(found[0], append(found[1:], asSaid))
+	if best.High == 0 && asSaid.High != unknown {
+		best.High = asSaid.High
 	}
-	return payingMost(found[0], found[1:])
+	return best
 }
 
 // payingMost returns one ruling, unless another pays more.
@@ -113,11 +154,6 @@ func payingMost(best Ruling, others []Ruling) Ruling {
 		}
 	}
 	return best
-}
-
-// combinesUndated reports whether an undated site's figure would count as that of sites which have a date.
-func (f Form) combinesUndated(voices []Voice) bool {
-	return f.combines() && f.anyReports(voices, isUndated)
 }
 
 // either returns what holds whichever of two rulings is the true one. It has the first one's answer, unless the second pays less.
@@ -141,7 +177,7 @@ func (h hearing) awaitsDate(isVague vagueness) bool {
 	if !h.mayBeDated(isVague) {
 		return false
 	}
-	_, _, isDated := h.lenders(h.filled, h.quorum, isVague)
+	_, isDated := h.lenders(h.filled, h.quorum, isVague)
 	return !isDated
 }
 
@@ -174,11 +210,10 @@ func ruleVaguer(vote []Voice, form Form, terms Terms, old *Ruling, patient bool)
 	isVaguer := form.vaguerThan(old.Answer)
 	best := ruleEitherWay(vote, form, terms, old, patient, isVaguer)
 	form.lendsNoDate = true // What follows is what vague sites prove by themselves: those that name a period, and then all.
-	found := []Ruling{ruleEitherWay(vote, form, terms, old, patient, func(when Bounds) bool { return isVaguer(when) && isUndated(when) })}
-	if !form.combinesUndated(vote) {
-		found = append(found, rule(vote, form, terms, old, patient))
-	}
-	return payingMost(best, found)
+	return payingMost(best, []Ruling{
+		ruleEitherWay(vote, form, terms, old, patient, func(when Bounds) bool { return isVaguer(when) && isUndated(when) }),
+		rule(vote, form, terms, old, patient),
+	})
 }
 
 // ruleEitherWay rules on an appeal twice. If the vague sites mean the event that stands, their figures count, with its date.
