@@ -41,11 +41,27 @@ func weighVague(template *contract.Template, pages []Page, stating []int) []Page
 	return weighed
 }
 
-// withOwnDate widens a doubt's beginning to that of the vague reading which gave it. The reading may tell of a later incident
-// than the site's report does, and must not be denied because that one began before the cover.
-func withOwnDate(template *contract.Template, doubt contract.Answer, r Reading) contract.Answer {
-	if !r.isVague() {
-		return doubt
+// withOwnDates gives each doubt back the dates of the vague pages that state it. Such a page may tell of a later incident than the
+// site's report does, and must not be denied because that one began before the cover. So one that repeats the report is a doubt too, if there is room.
+func withOwnDates(template *contract.Template, statements []Statement, pages []Page, stating []int) []Statement {
+	if statements == nil {
+		return nil
 	}
-	return template.WithSpan(doubt, template.Span(doubt).Join(template.Span(r.Answer)))
+	report, dated := statements[0], slices.Clone(statements)
+	for _, i := range stating {
+		own := pages[i].Own
+		if pages[i].IsReport() || !own.isVague() {
+			continue
+		}
+		said := template.Amended(report.Answer, []byte(own.Partial))
+		if at := slices.IndexFunc(statements, func(s Statement) bool { return template.Satisfies(s.Answer, said) }); at >= 0 {
+			span := template.Span(dated[at].Answer).Join(template.Span(own.Answer))
+			dated[at] = Statement{template.WithSpan(dated[at].Answer, span), own.Passage, i}
+		}
+	}
+	if repeated := dated[0]; template.Span(repeated.Answer) != template.Span(report.Answer) && len(dated) < MaxStatements {
+		dated = append(dated, repeated)
+	}
+	dated[0] = report
+	return dated
 }
