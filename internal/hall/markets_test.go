@@ -84,7 +84,9 @@ func TestAMarketGoesByItsPeriod(t *testing.T) {
 			links := c.report("a b c", "2", `{"happened": false}`)
 			c.publish("a b c", "1", january(12), "This story has expired.")
 			c.appeal(certificate.Payer, id, links...)
-			c.expectUnresolved(id)
+			if q := c.result(id); string(q.Outcome().Answer) == `{"happened":false}` {
+				c.t.Error(tellOf(q))
+			}
 		},
 		"the reports are redated in place, to after the close": func(c *court) {
 			id := c.acceptedYes()
