@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -39,17 +38,18 @@ func TestARealModelReadsReports(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer reader.Close()
-	short := slices.DeleteFunc(slices.Clone(exam.Cases()), func(c *exam.Case) bool { return c.Vital }) // Those take minutes each.
 	var reports, others [exam.Refused + 1]int
-	for _, m := range exam.Sit(t.Context(), reader, short, 1) {
+	for _, c := range exam.Cases() {
+		if c.Vital { // Those take minutes each.
+			continue
+		}
+		m := exam.Sit(t.Context(), reader, []*exam.Case{c}, 1)[0]
 		if m.Says[0] == '{' {
 			reports[m.Grade]++
 		} else {
 			others[m.Grade]++
 		}
-		if m.Grade != exam.Right {
-			t.Logf("%s, %q: said %s, and not %s; %v", m.Kind, m.Headline(), m.Said, m.Says, m.Err)
-		}
+		t.Logf("right: %t; %s, %q: it said %s, and the page says %s; %v", m.Grade == exam.Right, m.Kind, m.Headline(), m.Said, m.Says, m.Err)
 	}
 	t.Logf("right, wrong and refused: %v of the reports, and %v of the pages that are silent or disputed", reports, others)
 	if reports[exam.Right] < reports[exam.Wrong]+reports[exam.Refused] {

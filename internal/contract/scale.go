@@ -68,11 +68,11 @@ var qualifiedFigure = regexp.MustCompile(`(\b(?:at least|at most|(?:more|less|fe
 // It cannot be sure, and it knows only English. A figure that the passage lacks may have been worked out, and is not doubted.
 func (t *Template) CheckFigures(passage string, fields map[string]json.RawMessage) error {
 	for _, f := range t.answer.fields {
-		if !f.takesBounds || !f.numeric() || fields[f.name] == nil || multiplier.MatchString(strings.ToLower(string(fields[f.name]))) {
+		if !f.takesBounds || !f.numeric() || fields[f.name] == nil {
 			continue
 		}
 		given := forgiving.scalar(f, fields[f.name])
-		if given == nil || isInterval(given) {
+		if given == nil || isInterval(given) || asFloat(given) < 0 {
 			continue
 		}
 		if words := f.qualifiedIn(strings.ToLower(passage), asFloat(given)); words != "" {
@@ -84,15 +84,16 @@ func (t *Template) CheckFigures(passage string, fields map[string]json.RawMessag
 
 // qualifiedIn returns the words that qualify a figure in a text, or "" if the text lacks the figure or also has it plain.
 func (s *shape) qualifiedIn(text string, figure float64) (words string) {
+	inFull := amountsIn(strconv.FormatFloat(figure, 'f', -1, 64), s.zeros())[0]
 	for _, match := range qualifiedFigure.FindAllStringSubmatch(text, -1) {
-		before, digits, times, after := match[1], match[2], match[3], match[5]
-		if amountsIn(digits, 0)[0] != figure {
-			continue
-		}
-		if before == "" && after == "" && (times == "" || s.zeros() > 0) {
+		digits, times, hasBound := match[2], match[3], match[1] != "" || match[5] != ""
+		isTheAmount := amountsIn(digits+times, 0)[0] == inFull
+		switch {
+		case isTheAmount && !hasBound:
 			return ""
+		case isTheAmount, amountsIn(digits, 0)[0] == figure && (hasBound || times != ""):
+			words = match[0]
 		}
-		words = match[0]
 	}
 	return words
 }

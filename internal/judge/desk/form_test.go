@@ -135,6 +135,8 @@ func TestAFigureThatLosesItsBoundOrMultiplierIsAskedForOnceMore(t *testing.T) {
 	}{
 		{"Of that, $850 million was insured.", `850`, true},
 		{"It was at least 180 minutes late.", `180`, true},
+		{"It cost more than $1.1 billion.", `"$1.1 billion"`, true},
+		{"It cost more than $1.1 billion.", `1100000000`, true},
 		{"It was nearly 1,200 minutes late.", `"1200 minutes"`, true},
 		{"It has been closed for 20 hours so far.", `20`, true},
 		{"Of that, $850 million was insured.", `850000000`, false},
