@@ -122,7 +122,7 @@ This table accounts for each. It comes from reading the bugs' pages, the documen
 | W19 | A token is revoked at once | Fixed | Row 44 |
 | W20 | Three keep a text, and erase it | Limit | [D7](bugs/D7-acknowledged-statement-lost.md). Nobody can force another to forget |
 | W21 | A changed export fails, but some of it is the network's word | Mended | Both hold, since the seal covers what is not recomputed. API.md now speaks of older records |
-| W22 | An incident pays once, within a limit | Fixed, a limit, and open | [PAY10](bugs/PAY10-a-payment-escapes-the-limit.md), [SUM5](bugs/SUM5-a-deductible-falls-on-the-first-claim.md). A final payment cannot be taken back, and a period never passes its highest limit. Open: CASH12, DEBT8 and LEFT3 |
+| W22 | An incident pays once, within a limit | Fixed, and a limit | [PAY10](bugs/PAY10-a-payment-escapes-the-limit.md), [SUM5](bugs/SUM5-a-deductible-falls-on-the-first-claim.md). A final payment cannot be taken back, and a period never passes its highest limit. [The ledger](one-sum.md) has mended CASH12, DEBT8 and LEFT3 |
 | W23 | A covered incident is paid, but a bare day may not be | Fixed, and a limit | Row 30 |
 | W24 | A watched policy needs no claims | Fixed, a limit, and open | [SUM8](bugs/SUM8-a-watch-gets-less-than-claims-by-hand.md). Nobody looks between checks. A payer can still pause its watches, which was not examined. Open: LIFE7, and row 14 |
 | W25 | A payer cannot shut its claimant out | Fixed, and open | Row 25 |

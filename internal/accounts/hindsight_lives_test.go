@@ -16,6 +16,7 @@ type life struct {
 	Zone   string // in which their days are, if the policy says
 	Differ bool   // one site has each loss begin two hours sooner, and a little greater
 	Rolls  bool   // a loss leaves the pages after a week, in the rules that allow for that
+	Edited bool   // pages are changed long after a loss, so a span that they give runs on past it
 	Null   bool   // its params are null
 	Window int    // hours until a claim is final
 	Limit  int
@@ -32,6 +33,7 @@ type step struct {
 	Storm       int    // the losses of one storm are one incident, and storms are far apart
 	Late        bool   // a loss that is reported only with the next
 	ByDay       bool   // a loss of which the pages give only the day
+	Width       int    // or only the stretch of so many hours that holds it; if negative, only that it came before that stretch's end
 	Share       int
 	Edge        bool // a loss at the edge of its storm's hours
 	Loss        int  // the hour of the loss that is claimed
@@ -209,6 +211,20 @@ func randomLife(seed int) life {
 	return l
 }
 
+// withVagueSpans has the pages give some of a life's losses only by their week, month or year, or with no date.
+func withVagueSpans(draw func(seed int) life) func(seed int) life {
+	return func(seed int) life {
+		l, r := draw(seed), rand.New(rand.NewPCG(uint64(seed), 10))
+		l.Edited = r.IntN(2) == 0
+		for i, s := range l.Steps {
+			if s.Do == "loss" {
+				l.Steps[i].Width = []int{0, 0, 0, 7 * 24, 7 * 24, 30 * 24, 365 * 24, -24}[r.IntN(8)]
+			}
+		}
+		return l
+	}
+}
+
 // without leaves out some steps. isLate says whether one comes after the cut.
 func (l life) without(drop func(s step, isLate bool) bool) life {
 	all, isLate := l.Steps, false
@@ -242,7 +258,7 @@ func (l life) shrink(breaks func(life) string) life {
 			try(func(l *life) { reflect.ValueOf(l).Elem().Field(field).SetZero() })
 		}
 		for i := range l.Steps {
-			for _, field := range strings.Fields("Late ByDay Share Payer Appealed Shift Payout Threshold Limit Deductible From Until To Feed Earlier Agreed") {
+			for _, field := range strings.Fields("Late ByDay Width Share Payer Appealed Shift Payout Threshold Limit Deductible From Until To Feed Earlier Agreed") {
 				if field == "Feed" && l.Steps[i].Feed == "own" && !l.Steps[i].changes() { // It would come true.
 					continue
 				}

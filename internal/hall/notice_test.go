@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -106,7 +105,7 @@ func TestAnEarlyClaimIsNotPaidByTermsThatHaveEndedSince(t *testing.T) {
 			r.allAnswer(strikeOn(960, 60))
 			r.must("payer", record.Appeal, id.String(), "")
 			q := r.await(id, 5*time.Minute)
-			if q.Paid != 0 || q.Reason != certificate.InDoubt {
+			if least := map[record.Kind]int64{record.Amend: 100, record.Move: 100}[kind]; q.Paid != least || !isInDoubt(q) {
 				t.Errorf("it is %s", ledgerTell(q))
 			}
 			r.wantExportable(q)

@@ -11,7 +11,7 @@ import (
 // The stage holds every block against a hall that was restored just before it.
 func TestARestoredHallSettlesAlikeAfterAnAmendmentThatKeepsTheParams(t *testing.T) {
 	r := newRemoval(t)
-	r.must("payer", record.Publish, "", strings.NewReplacer("name: strike", "name: brim", "initial: 0}", "initial: 0, max: 0}").Replace(strike))
+	r.must("payer", record.Publish, "", strings.NewReplacer("name: strike", "name: brim", "initial: 0}", "initial: 0, max: 0}").Replace(strike+"pays: every_time\n"))
 	r.create("brim", "q", `{"feed":"old","payout":1000,"cover":3500}`)
 	r.skipTo(40 * ledgerDay)
 	r.must("payer", record.Amend, "q", `{"until":"2035-01-01T00:00:00Z"}`)

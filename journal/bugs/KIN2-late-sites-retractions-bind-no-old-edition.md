@@ -8,10 +8,10 @@
 
 **Fix.** Such an article tells of the beginning that fell, as the earlier edition's own sites gave it in articles that overturned it too.
 
-**Test.** `TestOnlyAnEarlierEditionsSitesDateALateDenial`.
+**Test.** `TestALateDenialBindsAnEarlierEditionOnceItIsHushed`.
 
 **Not taken.** To use the beginning that fell, whoever gave it. A payer could add sites of its own, have them report a closure and take it back, and so turn any all-clear into a retraction.
 
 **Cost.** A later all-clear that wins an appeal now binds at late sites too, as it does with no move.
 
-**What is left.** If only added sites had given the beginning, the old edition is not bound once the retractions say nothing. That is a case of [LEFT2](LEFT2-a-later-editions-correction-is-hushed.md).
+**Since.** [The article's text](../what-a-policy-remembers.md) has taken the place of this rule.
