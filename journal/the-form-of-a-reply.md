@@ -35,6 +35,19 @@ These are SmolLM3-3B's readings of the 78 short pages of `doctor`'s exam, on fe2
 - **A schema that allows only an object** has no trap either. We did not try it, since it would force a model that wants to write `"not_reported"` into a report.
 - **We chose a schema that forces nothing.** The answer may be any string, and for one field also a bare number or truth. The parser then decides, and a stray word is repaired where it used to become silence.
 
+We then put the 42 pages with a question of one field to the same model again, in one run, on llama.cpp. The earlier figures came from a server in 16 bits, and these from one in 8.
+
+| | of 29 reports: right | taken for silence or a dispute | of 11 silent pages: right | refused | an invented answer |
+|---|---|---|---|---|---|
+| fe2fbafc | 2 | 25 | 6 | 5 | 0 |
+| with all the changes on this page | 17 | 2 | 4 | 1 | 6 |
+
+**The trap had also been hiding this model's inventions.** It takes a threatened strike, or a bus drivers' strike, for the one in question. Under the old schema it said "disputed" of five such pages.
+We accept that, since a guard that stops right and wrong answers alike is none, and `doctor` fails such a model. The capable reader invented nothing on the exam's 11 silent pages.
+A bare choice is no longer held to its list, so one page was refused for "evacuation warning" in place of "warning".
+
+That run was stopped after 6 of the 36 pages with two fields, of which 5 were right. The test that settles a claim was not run with this model.
+
 The schema stays in the instructions too. llama.cpp counted the same input with and without `response_format`, so its model sees no other copy.
 The provider's copy has no descriptions, which took it from 840 tokens a question to 467.
 
@@ -57,6 +70,7 @@ It may now object beside an article on another event, which can delay an answer 
 **The quote is checked against the figure, narrowly.** Requiring the figure to be in its quote would refuse right answers: "five days" gives 120 hours, two cases and a third give 3,
 and German writes 50,000 as 50.000. So a figure is doubted only if the quote has that very figure, and has it only with a bound or a multiplier. Even that can be wrong, as for a field whose description says "in millions".
 So the model is asked once more, and then believed. The check thus costs a call, and refuses no answer that a model stands by. It doubted none of a cold reader's 97 replies to the exam.
+Its first version passed "$1 billion" for "more than $1 billion", which the small model showed at once. That model also stood by 940 for "$940 million", and was believed.
 It does not catch a figure that a planted order supplied, with a quote that has no figure.
 
 **Long passages may be quoted in any order.** A model quotes in the order of the fields. A list of quotes was already taken if any one was on the page, so the order protected nothing.
