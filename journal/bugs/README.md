@@ -215,6 +215,14 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [E94](E94-a-correction-within-the-tolerance.md): a correction across the threshold, but within the tolerance, was paid over
 - [E86](E86-settle-reads-a-bound-at-one-end.md): settle reads a bound at the end that may pay the most
 - [E41](E41-one-sites-text.md): one site's text kept a corrected payout through both appeals, or voided a clear claim
+- [VAGUE1](VAGUE1-a-vague-figure-takes-another-date.md): a vague figure is paid under the date of another event
+- [VAGUE3](VAGUE3-an-undated-report-is-denied.md): an undated report is denied under the date of an older event
+- [VAGUE4](VAGUE4-a-retrospective-supersedes.md): an article that recalls 2019 gets a well-dated claim denied
+- [VAGUE5](VAGUE5-an-old-link-voids-a-week.md): a link from last year voids a claim that is dated by its week
+- [VAGUE6](VAGUE6-a-cancellation-supersedes-a-launch.md): a later launch that is called off closes a market on No
+- [VAGUE7](VAGUE7-never-before-against-the-sites.md): an undated follow-up pays a market on an event from before its opening
+- [VAGUE8](VAGUE8-a-change-with-no-offset-is-lost.md): a change that states no offset is lost
+- [VAGUE9](VAGUE9-a-plain-day-hides-a-closer-date.md): a follow-up that gives a plain day hides a closer date
 
 ## The log and the disk
 
