@@ -71,6 +71,10 @@ Three guards went, since no money is booked to an incident any more: consent to 
 | `watch` and `hidden`, on ordinary lives | 2,000 new for each | 0 |
 | `watch_in_full`, which is the stricter trial | the 1,000 in which it had found 6 | 0 |
 
+A last run, of 2,000 new lives for each rule, found two misses, which are now tests of their own. A finding hid a loss that came 35 days later, since the look reached only 30 days: it now reaches a year ahead.
+And a finding on a day that lay partly before the cover hid a loss of the next day, so the span of such a finding is now cut at each midnight.
+After those fixes, each of the four rules passed on its 1,000 usual lives and on 1,000 new ones.
+
 Run them with `TALLYHALL_LONG=1 go test ./internal/accounts -run 'TestHindsight/(watch|hidden)' -hindsight.new -hindsight.n 2000`.
 
 **What is left.** If a source gives only its greatest loss, and dates that vaguely, a lesser loss within the same span stays hidden. The source gives the same answer for every part of the span.

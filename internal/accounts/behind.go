@@ -101,6 +101,12 @@ func (b *Books) lookBehind(c *Contract, ask *Ask, answer contract.Answer, p *pro
 // cuts returns, in order, where each stretch begins, and where the last is over.
 func (o *outlook) cuts(template *contract.Template, hidden contract.Hidden, finding contract.Span, known []ledger.Entry) []int64 {
 	cuts := append(slices.Clone(hidden.Edges), hidden.First, hidden.Last+1, finding.First-o.tolerance, finding.Last+o.tolerance+1)
+	if finding.First < finding.Last && !finding.Vague() { // It is dated by a day, and a loss of the next may lie in the same span.
+		cuts = append(cuts, finding.First, finding.Last+1)
+		for midnight := finding.Last - finding.Last%secondsADay; midnight > finding.First; midnight -= secondsADay {
+			cuts = append(cuts, midnight)
+		}
+	}
 	for _, e := range known {
 		for _, edge := range []int64{e.Lo - o.within, e.Hi + o.within + 1} { // Its hours may begin or end within another's tolerance.
 			if slices.ContainsFunc(known, func(other ledger.Entry) bool { return other.Lo-o.tolerance < edge && edge <= other.Hi+o.tolerance }) {

@@ -67,3 +67,13 @@ func TestAWatchIsPaidWhatRepeatedClaimsOnAChainWouldAdd(t *testing.T) {
 func TestALossHidesNoOtherFromAWatchAcrossTheEndOfAnothersHours(t *testing.T) {
 	life{Steps: []step{loss(101, 4), loss(172, 4), loss(181, 4)}}.wantToKeep(t, "watch")
 }
+
+// The first is dated by a day that may lie before the cover. The second is dated by the next, whose span overlaps it.
+func TestALossOnADoubtfulDayHidesNoneOfTheNextDayFromAWatch(t *testing.T) {
+	life{Vague: true, Wait: 108, Steps: []step{loss(134, 20), loss(149, 4)}}.wantToKeep(t, "watch")
+}
+
+// The first lies in a gap of the cover, and its source keeps it as the greatest for months.
+func TestAWatchLooksBehindAnOldFindingForALossMonthsLater(t *testing.T) {
+	life{Steps: []step{{At: 100, Do: "cancel"}, loss(197, 6), {At: 887, Do: "renew", Until: 2000}, loss(1037, 6)}}.play(t, manner{watched: true}).wantPaid(600)
+}

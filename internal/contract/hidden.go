@@ -9,10 +9,10 @@ import (
 // Some sources give the greatest of several incidents. One that a policy does not cover can then hide one that it
 // does. Their templates name two args that narrow a question to a span of time, so that a watch can look behind it.
 
-// HidesFor is how far from an incident's beginning another is looked for.
+// HidesFor is how long before an incident's beginning another is looked for.
 const HidesFor = 30 * 24 * time.Hour
 
-// widestSearch is how much of a vague beginning's span is looked behind, counting back from its end.
+// widestSearch is how long after it, since a source may keep its greatest for a year. It is also the most of a vague beginning's span that is searched.
 const widestSearch = 366 * day
 
 // Hidden says where an answer may hide other incidents, and the most that those could be awarded. Its times are beginnings, as in a [Span].
@@ -82,7 +82,7 @@ func (c *Case) searched(began Span) (from, before time.Time) {
 	t, given := c.template, newObject(c.template.args)
 	c.args.unpack(given, allFields)
 	first := max(began.First, began.Last-int64(widestSearch/time.Second))
-	from, before = c.onClock(first).Add(-HidesFor), c.onClock(began.Last).Add(HidesFor)
+	from, before = c.onClock(first).Add(-HidesFor), c.onClock(began.Last).Add(widestSearch)
 	if v := given.values[t.args.index(t.span[0])]; v != nil && timeOf(v).After(from) {
 		from = timeOf(v)
 	}
