@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
@@ -20,6 +21,7 @@ func TestASurplusTakesNothingFromALaterLossThatIsFirstDatedVaguely(t *testing.T)
 	r := newCarried(t)
 	r.carry(claimedBefore(oldClaim{-300, 100, 100}, oldClaim{-240, 1000, 900}, oldClaim{-180, 1000, 1000}))
 	r.skipTo(30 * ledgerDay)
+	r.alone = false
 	r.claim("p", strikeBetween(-240, 168)) // It may be one of the old losses, so it adds nothing, and forgives nothing.
 	r.wantBalance(-900)
 	r.claim("p", strikeBetween(0, 168))
@@ -45,5 +47,20 @@ func TestTheMoveThatAnUpgradeNeedsTakesNothingFromARenewal(t *testing.T) {
 	r.must("claimant", record.Move, "p", `{"params":{"excess":800}}`)
 	r.must("payer", record.Renew, "p", `{"params":{"excess":0},"until":`+insuredAt(90*ledgerDay)+`}`)
 	r.skipTo(30 * ledgerDay)
+	r.alone = false
 	r.wantPaid(2, 500, 1000)
+}
+
+// The policy is moved at hour 720. Both editions would award the loss 1,000, and it surely began under one of them.
+func TestAVagueLossAcrossAKeepGetsTheLeastOfBothEditions(t *testing.T) {
+	known.Bug(t, "ONESUM5", "the loss has had 0")
+	r := newRemoval(t)
+	r.must("payer", record.Move, "p", `{"params":{"feed":"new"},"earlier":"keep"}`)
+	r.skipTo(60 * ledgerDay)
+	for edition := 1; edition <= 2; edition++ {
+		r.claimWith("p", fmt.Sprintf(`{"@edition":%d}`, edition), strikeBetween(600, 900))
+	}
+	if paid := r.paidOn("p"); paid != 1000 {
+		t.Errorf("the loss has had %d, want 1000", paid)
+	}
 }
