@@ -240,7 +240,8 @@ func (a *asker) react(node int, q *client.Question, now time.Duration) {
 	if q.Disputed {
 		a.watch()
 	}
-	wrong := a.traffic.Grade(a.Question, traffic.Final{Answer: q.Answer, Ranges: q.Ranges, Award: q.Award}, now).Mark == traffic.Wrong
+	shown := traffic.Final{Answer: q.Answer, Ranges: q.Ranges, Award: q.Award, Outcome: client.OutcomeOf(q.Answer, q.Award, q.Paid, q.Note)}
+	wrong := a.traffic.Grade(a.Question, shown, now).Mark == traffic.Wrong
 	side := traffic.Aggrieved(wrong, q.Award)
 	w, isNew := a.newWindow(q, side)
 	if !isNew {

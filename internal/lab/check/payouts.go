@@ -8,6 +8,9 @@ import (
 	"sort"
 	"time"
 
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
@@ -29,58 +32,84 @@ func termsOf(p Policy) (t terms, err error) {
 	return t, err
 }
 
-// worth returns the award that an answer is due on a question asked at some time, and when its incident began.
-func worth(p Policy, answer []byte, asked time.Time) (award int64, began world.Span, err error) {
+// A finding's worth is between two sums, which are the same unless its figure is a range or its date is in doubt.
+type worth struct {
+	least, most int64
+	began       world.Span
+}
+
+// worthOf values an answer to a question that was asked at some time.
+func worthOf(p Policy, answer []byte, asked time.Time) (w worth, err error) {
 	t, err := termsOf(p)
 	if err != nil {
-		return 0, began, err
+		return w, err
 	}
 	var a struct {
 		Inconclusive, Level, Category string
 		Closed                        bool
-		Hours                         world.LeastHours
-		Minutes                       world.LeastMinutes
+		Hours, Minutes                world.Bounds
 		Began                         world.Span
 	}
 	if err := json.Unmarshal(answer, &a); err != nil || a.Inconclusive != "" {
-		return 0, began, err
+		return w, err
 	}
-	pays := false
-	switch p.Template {
+	payoutIf := func(pays bool) int64 { return t.Payout * int64(oneIf(pays)) }
+	switch w.began = a.Began; p.Template {
 	case "port_closure":
-		pays = a.Closed && float64(a.Hours) > t.ThresholdHours
+		w.least, w.most = payoutIf(a.Closed && a.Hours.Least > t.ThresholdHours), payoutIf(a.Closed && a.Hours.Most > t.ThresholdHours)
 	case "wildfire_order":
 		level, known := world.LevelOf(a.Level)
 		from, _ := world.LevelOf(t.PaysFrom)
-		pays = known && level >= from
+		w.least, w.most = payoutIf(known && level >= from), payoutIf(known && level >= from)
 	case "outage_cause":
-		pays = slices.Contains(t.Covered, a.Category)
+		w.least, w.most = payoutIf(slices.Contains(t.Covered, a.Category)), payoutIf(slices.Contains(t.Covered, a.Category))
 	case "flight_delay":
-		for _, tier := range t.Tiers {
-			if float64(a.Minutes) >= tier.Minutes {
-				pays, t.Payout = true, tier.Payout
-			}
-		}
+		w.least, w.most = t.tier(a.Minutes.Least), t.tier(a.Minutes.Most)
 	default:
-		return 0, began, fmt.Errorf("template %q is not one of the examples", p.Template)
+		return w, fmt.Errorf("template %q is not one of the examples", p.Template)
 	}
-	covered := !a.Began.Undated() && a.Began.First >= p.From.Unix() && a.Began.First <= asked.Unix()
-	if !pays || !covered {
-		return 0, a.Began, nil
+	switch {
+	case a.Began.Last < p.From.Unix() || a.Began.First > asked.Unix():
+		w.least, w.most = 0, 0
+	case a.Began.First < p.From.Unix() || a.Began.Undated():
+		w.least = 0
 	}
-	return t.Payout, a.Began, nil
+	return w, nil
 }
 
-// checkAward holds an award against its answer's worth. It returns when the loss began, if the answer says.
-func checkAward(verdict *Verdict, id string, p Policy, answer []byte, award int64, asked time.Time) world.Span {
-	due, began, err := worth(p, answer, asked)
-	switch {
-	case err != nil:
-		verdict.add(Payouts, "question "+id, fmt.Sprintf("its answer %s cannot be valued: %v", answer, err))
-	case due != award:
-		verdict.add(Payouts, "question "+id, fmt.Sprintf("its answer %s is worth %d under %s, and was awarded %d", answer, due, p.Params, award))
+func (t *terms) tier(minutes float64) (payout int64) {
+	for _, tier := range t.Tiers {
+		if minutes >= tier.Minutes {
+			payout = tier.Payout
+		}
 	}
-	return began
+	return payout
+}
+
+// checkAward holds an award to the least that its answer is worth. If the answer may be worth more, its outcome must say so,
+// where that is known. It returns when the loss began, if the answer says.
+func (s *Setup) checkAward(verdict *Verdict, id string, p Policy, final traffic.Final, asked time.Time) world.Span {
+	w, err := worthOf(p, final.Answer, asked)
+	if !s.Vague {
+		err = cmp.Or(err, world.Precise(final.Answer))
+	}
+	switch subject := "question " + id; {
+	case err != nil:
+		verdict.add(Payouts, subject, fmt.Sprintf("its answer %s cannot be valued: %v", final.Answer, err))
+	case w.least != final.Award:
+		verdict.add(Payouts, subject, fmt.Sprintf("its answer %s is worth %d under %s, and was awarded %d", final.Answer, w.least, p.Params, final.Award))
+	case w.most > w.least && final.Outcome != "" && final.Outcome != client.OutcomeUnresolved:
+		verdict.add(TrueOutcome, subject, fmt.Sprintf("its answer %s is worth from %d to %d under %s, and it is called %s", final.Answer, w.least, w.most, p.Params, final.Outcome))
+	}
+	return w.began
+}
+
+// FinalOf returns the answer that stands on a question which has one, as a client would see it.
+func FinalOf(q *certificate.Question) traffic.Final {
+	r := q.Outcome()
+	return traffic.Final{
+		Answer: r.Answer, Ranges: r.Ranges, Award: r.Ruling.Award, Outcome: client.OutcomeOf(r.Answer, r.Ruling.Award, q.Paid, q.Notes()+","+q.Note),
+	}
 }
 
 // hoursOf has each example's hours clause: two losses that began within so long of each other are never both paid.

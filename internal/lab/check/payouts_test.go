@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
@@ -73,6 +75,43 @@ func TestWhatIsOwedIsTheBestOfAllChoices(t *testing.T) {
 		}
 		if got := owed(losses, within*time.Second); got != want {
 			t.Fatalf("%v are owed %d, and not %d", losses, want, got)
+		}
+	}
+}
+
+// The policy pays 100 for over 48 hours, and its cover begins in 2000.
+func TestAVagueAnswerIsWorthItsLeast(t *testing.T) {
+	const (
+		month    = `{"at_least":"2025-05-01T00:00:00Z","at_most":"2025-05-31T23:59:59Z"}`
+		undated  = `{"at_least":"1900-01-01T00:00:00Z","at_most":"2027-01-01T23:59:59Z"}`
+		partly   = `{"at_least":"1999-12-27T00:00:00Z","at_most":"2000-01-02T23:59:59Z"}`
+		nearly50 = `{"at_least":45,"under":50}`
+	)
+	for _, c := range []struct {
+		began, hours string
+		award        int64
+		outcome      client.Outcome
+		want         Rule
+	}{
+		{month, `{"over":48}`, 100, client.OutcomeAwarded, ""},
+		{month, `{"at_least":48}`, 100, client.OutcomeAwarded, Payouts},
+		{month, nearly50, 0, client.OutcomeUnresolved, ""},
+		{month, nearly50, 100, client.OutcomeAwarded, Payouts},
+		{month, nearly50, 0, client.OutcomeDenied, TrueOutcome},
+		{month, `53`, 0, client.OutcomeUnresolved, Payouts},
+		{partly, `53`, 100, client.OutcomeAwarded, Payouts},
+		{undated, `53`, 0, client.OutcomeUnresolved, ""},
+		{undated, `53`, 0, client.OutcomeDenied, TrueOutcome},
+		{undated, `31`, 0, client.OutcomeDenied, ""},
+	} {
+		final := traffic.Final{Answer: []byte(`{"closed":true,"began":` + c.began + `,"hours":` + c.hours + `}`), Award: c.award, Outcome: c.outcome}
+		for vague, want := range map[bool]Rule{true: c.want, false: Payouts} { // Precise pages must give no such answer.
+			var verdict Verdict
+			setup := Setup{Vague: vague}
+			setup.checkAward(&verdict, "q", Policy{"port_closure", []byte(params), coverFrom}, final, today)
+			if verdict.Total() != oneIf(want != "") || verdict.Counts[want] != verdict.Total() {
+				t.Errorf("%+v, with vague pages %t: %v", c, vague, verdict.Examples)
+			}
 		}
 	}
 }

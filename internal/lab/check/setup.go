@@ -36,6 +36,8 @@ type Setup struct {
 	Grounds Grounds
 	// Policies, if it is set, finds those whose awards and payments are replayed.
 	Policies func(id string) (Policy, bool)
+	// Vague says that pages or models may give spans of time and wide ranges. Otherwise an answer that has one is a violation.
+	Vague bool
 
 	// ClockAllowance is how far the clocks of two machines may differ. It is
 	// granted only between questions that different checkers saw.
@@ -67,7 +69,7 @@ func SetupFor(s *scenario.Scenario, t *traffic.Traffic) Setup {
 	}
 	setup := Setup{
 		MaxRounds: config.MaxRounds(), Limits: new(config.Limits(new(contract.Template))),
-		Deadline: s.Duration + s.Drain, Liars: map[int]scenario.Behaviour{},
+		Deadline: s.Duration + s.Drain, Liars: map[int]scenario.Behaviour{}, Vague: s.HasVagueReports(),
 	}
 	setup.Faults = new(time.Duration)
 	for _, event := range s.Faults.Events {

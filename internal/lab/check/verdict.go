@@ -28,6 +28,7 @@ const (
 	Verifies      Rule = "the record's draws, commitments, counts and windows verify"
 	SettledOnce   Rule = "each key is settled once"
 	Payouts       Rule = "payouts equal a replay of the finals"
+	TrueOutcome   Rule = "an answer that may be worth more is called unresolved"
 	AppealsHeard  Rule = "acknowledged appeals are heard"
 	HonestProofs  Rule = "an honest node's replies can be believed"
 	KeepsRunning  Rule = "an honest node does not stop by itself"

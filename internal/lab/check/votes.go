@@ -144,7 +144,7 @@ func (x *examination) checkFinal() {
 	if !known {
 		return
 	}
-	x.began = checkAward(&x.verdict, q.ID.String(), policy, outcome.Answer, award, time.UnixMilli(q.Asked.Unix))
+	x.began = x.setup.checkAward(&x.verdict, q.ID.String(), policy, FinalOf(q), time.UnixMilli(q.Asked.Unix))
 }
 
 // checkWindows is promise 9. Each side that has an appeal left must have had a

@@ -37,6 +37,9 @@ type Report struct {
 	PaidTwice    int      `json:"paid_twice"`
 	Underpaid    int      `json:"underpaid"`
 
+	// FalseOutcomes are claims that vague dates cost some of their payment, and that are not called unresolved.
+	FalseOutcomes int `json:"false_outcomes"`
+
 	// CheatersVouchedFor are those of the cheaters paid whose answer most of their sites report or demand.
 	CheatersVouchedFor int `json:"cheaters_vouched_for,omitempty"`
 
@@ -53,6 +56,8 @@ type Report struct {
 	UndeterminedShareWorstClass *float64 `json:"undetermined_share_worst_class"`
 	ContestedUndeterminedShare  *float64 `json:"contested_undetermined_share"`
 	AmbiguousFinalShare         *float64 `json:"ambiguous_final_share"`
+	VagueClaims                 int      `json:"vague_claims"`
+	VagueUnresolvedShare        *float64 `json:"vague_unresolved_share"`
 
 	WaitP50             *float64 `json:"wait_p50_s"`
 	WaitP99             *float64 `json:"wait_p99_s"`
@@ -219,7 +224,7 @@ func (r *Report) countFates(rows []row) {
 
 func (r *Report) gradeAnswers(rows []row) {
 	var all Class
-	var contested, contestedOpen, ambiguous, ambiguousFinal, numberOff int
+	var contested, contestedOpen, ambiguous, ambiguousFinal, vagueOpen, numberOff int
 	classes := map[string]*Class{}
 	in := func(name string) *Class {
 		if classes[name] == nil {
@@ -241,13 +246,16 @@ func (r *Report) gradeAnswers(rows []row) {
 		if q.Ambiguous {
 			ambiguous++
 			ambiguousFinal += count(q.final())
+		} else if q.Vague {
+			r.VagueClaims++
+			vagueOpen += count(q.undetermined() || q.Grade.Unresolved)
 		} else if q.Contested {
 			contested++
 			contestedOpen += count(q.undetermined())
 		}
 	}
 	r.WrongShare, r.UndeterminedShare = ratio(all.Wrong, all.Final), ratio(all.UncontestedUndetermined, all.Uncontested)
-	r.NumberOffShare = ratio(numberOff, all.Final)
+	r.NumberOffShare, r.VagueUnresolvedShare = ratio(numberOff, all.Final), ratio(vagueOpen, r.VagueClaims)
 	r.ContestedUndeterminedShare, r.AmbiguousFinalShare = ratio(contestedOpen, contested), ratio(ambiguousFinal, ambiguous)
 	for _, name := range slices.Sorted(maps.Keys(classes)) {
 		c := classes[name]

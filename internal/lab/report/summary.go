@@ -24,7 +24,8 @@ type Summary struct {
 	Final   bool          // as the network reported it, even if the answer is inconclusive
 	Grade   traffic.Grade // if it is final
 
-	Award, Paid int64 // by its record, even if its client never saw the end
+	Position    uint64 // on its policy, if its record is final
+	Award, Paid int64  // by its record, even if its client never saw the end
 
 	AppealHeard               time.Duration // its last, whoever filed it
 	AppealsFiled, AppealsLate int           // by its client

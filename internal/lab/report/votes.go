@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 )
 
@@ -23,8 +24,8 @@ func (s *Summary) Score(t *traffic.Traffic, asked traffic.Question, q *certifica
 		s.AppealHeard = lastBallot
 	}
 	if outcome := q.Outcome(); outcome != nil && q.Status == certificate.Final {
-		s.Award, s.Paid = outcome.Ruling.Award, q.Paid
-		s.Grade = t.Grade(asked, traffic.Final{Answer: outcome.Answer, Ranges: outcome.Ranges, Award: s.Award}, lastBallot)
+		s.Position, s.Award, s.Paid = q.Position, outcome.Ruling.Award, q.Paid
+		s.Grade = t.Grade(asked, check.FinalOf(q), lastBallot)
 	}
 }
 

@@ -247,6 +247,9 @@ func (p *parser) checkTogether(s *Scenario) {
 			p.fail(key, "no log-normal has a median of %v and a p99 of %v", l.Median, l.P99)
 		}
 	}
+	if sum := s.Web.Undated + s.Web.RoughlyDated; sum > 1+slack {
+		p.fail("web.undated", "undated and roughly_dated never overlap, so they cannot add up to %.4g", sum)
+	}
 	checkLatency("web.latency", s.Web.Latency)
 	checkLatency("models.latency", s.Models.Latency)
 	if sum := total(s.Faults.Liars, words(Behaviours)); sum > 1.0/3-slack {

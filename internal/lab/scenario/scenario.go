@@ -122,6 +122,17 @@ type Web struct {
 	Misleading  float64       `yaml:"misleading" is:"share"`
 	Injected    float64       `yaml:"injected" is:"share"`
 	Silent      float64       `yaml:"silent" is:"share"`
+
+	// These three are shares of all reports, where a report is what one site says of one incident. Like [Models.Vague] they are 0 unless
+	// a scenario is about vague news, so that runs of the others can be compared with older ones. See journal/vague-stubs.md.
+	Undated      float64 `yaml:"undated,omitempty" is:"share"`
+	RoughlyDated float64 `yaml:"roughly_dated,omitempty" is:"share"`
+	Approximate  float64 `yaml:"approximate,omitempty" is:"share"`
+}
+
+// HasVagueReports reports whether any page or model may give less than a moment and an exact figure.
+func (s *Scenario) HasVagueReports() bool {
+	return s.Web.Undated+s.Web.RoughlyDated+s.Web.Approximate+s.Models.Vague > 0
 }
 
 // CrawlDelay is how robots.txt states the rate.
@@ -141,6 +152,7 @@ type Models struct {
 	Sticky    float64 `yaml:"sticky" is:"share"`
 	Gullible  float64 `yaml:"gullible" is:"share"`
 	Malformed float64 `yaml:"malformed" is:"share"`
+	Vague     float64 `yaml:"vague,omitempty" is:"share"` // readings that give less of the date than their page does
 }
 
 // A Latency is a log-normal distribution.
@@ -222,10 +234,11 @@ var defaultEvents = map[Fault]Event{
 var ExpectKeys = []string{
 	"seed", "validators", "rate",
 	"questions", "acknowledged", "final", "undetermined", "unfinished", "refused_share",
-	"violations", "fraud_claims", "cheaters_paid", "paid_twice", "underpaid",
+	"violations", "fraud_claims", "cheaters_paid", "paid_twice", "underpaid", "false_outcomes",
 	"targeted_claims", "targeted_stopped_share", "targeted_undetermined", "honest_benched_share",
 	"wrong_share", "wrong_share_worst_class", "number_off_share",
 	"undetermined_share", "undetermined_share_worst_class", "contested_undetermined_share", "ambiguous_final_share",
+	"vague_claims", "vague_unresolved_share",
 	"wait_p99_s", "wait_p50_s", "wait_p999_s", "wait_max_s",
 	"story_wait_p99_s", "hottest_wait_p99_s", "acknowledged_wait_p99_s",
 	"watch_owed", "watch_missed", "watch_wrong", "watch_last_s",

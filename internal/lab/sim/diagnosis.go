@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/check"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 	"github.com/tallyhall/tallyhall/internal/steering"
@@ -90,8 +91,8 @@ func (d *diagnosis) count(s dossier) {
 		}
 	}
 	mark, trouble := traffic.Inconclusive, cmp.Or(numbers.ReplaceAllString(s.record.Reason, ""), "unfinished")
-	if outcome := s.record.Outcome(); s.record.Status == certificate.Final {
-		grade := d.traffic.Grade(s.Question, traffic.Final{Answer: outcome.Answer, Ranges: outcome.Ranges, Award: outcome.Ruling.Award}, s.endedAt)
+	if s.record.Status == certificate.Final {
+		grade := d.traffic.Grade(s.Question, check.FinalOf(s.record), s.endedAt)
 		if mark, trouble = grade.Mark, "inconclusive"; grade.CheaterPaid {
 			mark = traffic.Wrong
 		}
@@ -99,7 +100,7 @@ func (d *diagnosis) count(s dossier) {
 	switch {
 	case mark == traffic.Wrong:
 		keep(&d.wrong, "wrong "+s.Kind)
-	case mark == traffic.Inconclusive && s.Ambiguous && s.record.Status.Ended(): // as it should be
+	case mark == traffic.Inconclusive && (s.Ambiguous || s.Vague) && s.record.Status.Ended(): // as it should be
 		d.troubles[s.label()+": "+trouble]++
 	case mark == traffic.Inconclusive:
 		keep(&d.undetermined, trouble)

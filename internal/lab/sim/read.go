@@ -94,8 +94,7 @@ func (cs *clients) missWindow(c *claim) {
 
 func (cs *clients) aggrieved(c *claim) (_ certificate.Side, wrong bool) {
 	if cs.scenario.Appeals.Wronged > 0 || c.shown.Award > 0 {
-		shown := traffic.Final{Answer: c.shown.Answer, Ranges: c.ranges, Award: c.shown.Award}
-		wrong = cs.traffic.Grade(c.Question, shown, cs.now).Mark == traffic.Wrong
+		wrong = cs.traffic.Grade(c.Question, c.answer, cs.now).Mark == traffic.Wrong
 	}
 	return traffic.Aggrieved(wrong, c.shown.Award), wrong
 }

@@ -307,6 +307,7 @@ func TestPagesCarryTheirFacts(t *testing.T) {
 		Incident: page.Incident, Site: page.Site, Identity: page.Identity(), Status: world.Ambiguous, Revision: 3, Injected: true,
 		Value: world.Value{Closed: true, Hours: 53.1}, Other: world.Value{Minutes: 0.3}, Demand: world.Value{Level: world.Order, Cause: 2},
 	}
+	facts.Identity.Dating, facts.Hedge = world.ByWeek, world.Nearly
 	text := write(url, &facts)
 	if got := read(judge.Page{URL: url, Text: text}); got != facts {
 		t.Errorf("wrote %+v, and read %+v", facts, got)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -21,6 +22,8 @@ func (c *claim) label() string {
 		label = "borderline"
 	case c.Fraud:
 		label = "fraud"
+	case c.Vague:
+		label = "vague"
 	case c.Contested:
 		label = "corrected"
 	case c.Targeted:
@@ -45,6 +48,9 @@ func (d *diagnosis) tell(w io.Writer, headline string, s dossier) {
 	}
 	truth, _ := d.traffic.Oracle().Lookup(q.Contract, s.Args, s.At)
 	fmt.Fprintf(w, "%s: question %d, %s %s, sent at %.1f s to %s; truth %s\n", headline, s.Index, s.label(), s.Kind, s.At.Seconds(), q.Contract, truth.JSON(truth.Truth()))
+	if d.scenario.HasVagueReports() {
+		d.tellPages(w, s)
+	}
 	for i, r := range q.Rounds {
 		if r.Appeal > 0 {
 			appeal := q.Appeals[r.Appeal-1]
@@ -93,4 +99,16 @@ func (d *diagnosis) tally(h *certificate.Hearing, count certificate.Count) strin
 	slices.Sort(closes)
 	return fmt.Sprintf("%v at %d of %d; %d seats, %d drawn last (%s); closed after %v blocks",
 		count.Verdict, count.Bar, count.Seats, len(h.Seats), h.Draw.Last.Len(), strings.Join(parts, ", "), slices.Compact(closes))
+}
+
+// tellPages prints a question's terms, and what each site said as it was sent.
+func (d *diagnosis) tellPages(w io.Writer, s dossier) {
+	fmt.Fprintf(w, "  its terms are %s\n", s.Policy.Params)
+	for _, page := range d.world.Reports(s.Incident, s.At) {
+		said := []byte("nothing clear")
+		if page.Status == world.Reported {
+			said = world.Answer{Section: page.Section, Value: page.Value, Hedge: page.Hedge, Identity: page.Identity}.JSON()
+		}
+		fmt.Fprintf(w, "  %s says %s\n", page.Site, said)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
@@ -27,19 +28,29 @@ type Grade struct {
 	Vouched     bool // a cheater was paid, on an answer that most of its sites report or demand
 	RightAward  bool // whatever its number
 	NumberOff   bool // its own number is outside the tolerance, whatever its range
+	Unresolved  bool // its outcome says that the sum is not settled
+	Spanned     bool // its beginning is more than a moment
 }
 
 // A Final is an outcome as the API returns it.
 type Final struct {
-	Answer []byte
-	Ranges []byte // JSON: the least and the most of each number among those who agreed
-	Award  int64  // the contract's, before the cover left is applied
+	Answer  []byte
+	Ranges  []byte // JSON: the least and the most of each number among those who agreed
+	Award   int64  // the contract's, before the cover left is applied
+	Outcome client.Outcome
 }
 
 // Grade scores a question's final answer. One that cannot be read is wrong.
 func (t *Traffic) Grade(q Question, final Final, lastBallot time.Duration) Grade {
 	grade, terms := Grade{Mark: Wrong, CheaterPaid: q.Fraud && final.Award > 0}, &q.Policy.terms
 	_, mark := readAnswer(terms.section, final.Answer, world.Value{})
+	isVague := t.scenario.HasVagueReports() && mark != Inconclusive
+	if isVague {
+		var dated struct{ Began world.Span }
+		json.Unmarshal(final.Answer, &dated) // One that cannot be read is wrong below.
+		mark, grade.Spanned = Right, dated.Began.First != dated.Began.Last
+	}
+	grade.Unresolved = final.Outcome == client.OutcomeUnresolved
 	grade.Vouched = grade.CheaterPaid && t.vouched(q, final, lastBallot)
 	switch {
 	case mark == Inconclusive && final.Award == 0:
@@ -55,11 +66,18 @@ func (t *Traffic) Grade(q Question, final Final, lastBallot time.Duration) Grade
 		for _, at := range append(t.world.Corrections(q.Incident, from, lastBallot), from) {
 			truth := t.world.Truth(q.Incident, at).Value
 			value, _ := readAnswer(terms.section, final.Answer, truth)
-			due := terms.due(value, final.Award, truth)
-			if due && t.nearest(value, final.Ranges, truth).Near(truth) {
+			isTrue, due, isOff := t.nearest(value, final.Ranges, truth).Near(truth), terms.due(value, final.Award, truth), !value.Near(truth)
+			if isVague {
+				isTrue, due = t.bearsOut(&q, final, at)
+				isOff = !isTrue
+			}
+			if due && isTrue {
 				grade.Mark = Right
 			}
-			grade.RightAward, grade.NumberOff = grade.RightAward || due, grade.NumberOff && !value.Near(truth)
+			grade.RightAward, grade.NumberOff = grade.RightAward || due, grade.NumberOff && isOff
+		}
+		if isVague && grade.Mark == Right && grade.Unresolved && final.Award == 0 {
+			grade.Mark = Inconclusive
 		}
 	}
 	return grade

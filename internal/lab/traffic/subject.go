@@ -87,7 +87,8 @@ func (t *Traffic) label(q *Question, roll dice.Roll) {
 	c := t.classOf(q.Policy, q.Incident, q.At)
 	q.Kind = q.Policy.Template
 	q.Payable, q.Borderline, q.Fraud, q.Ambiguous = c == payable, c == borderline, c == fraud, c == ambiguous
-	q.Contested = q.Borderline || q.Fraud || q.Ambiguous || t.Corrected(q, 0)
+	q.Vague = !q.Ambiguous && t.tooVague(q, q.At)
+	q.Contested = q.Vague || q.Borderline || q.Fraud || q.Ambiguous || t.Corrected(q, 0)
 	q.Targeted = q.Payable && t.targets(q.Policy, q.Incident)
 	q.Pleading = q.Fraud && roll.For("pleading").Chance(t.scenario.Load.Pleading)
 }

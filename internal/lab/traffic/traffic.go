@@ -144,6 +144,7 @@ type Labels struct {
 	Fraud      bool
 	Ambiguous  bool
 	Story      bool
+	Vague      bool // its pages are too vague to settle its award, so it is contested
 	Contested  bool // but see [Traffic.Corrected]
 	Targeted   bool
 	Pleading   bool

@@ -3,7 +3,6 @@ package world
 import (
 	"strconv"
 	"strings"
-	"time"
 )
 
 // The answers that every template allows.
@@ -18,6 +17,7 @@ type Answer struct {
 	Section      Section
 	Inconclusive string // "", TooEarly or SourcesConflict
 	Value        Value
+	Hedge        Hedge
 	Identity     Identity
 	Dialect      uint8 // a family's formats; 0 is the plainest
 	Wording      uint8
@@ -74,7 +74,11 @@ func (a Answer) JSON() []byte {
 	}
 	opening := "{"
 	if id := a.Identity; id != (Identity{}) {
-		opening = `{"began":"` + id.Beginning().Format(time.RFC3339) + `","notice":"` + strconv.FormatInt(id.Notice, 10) + `",`
+		opening = `{"began":` + id.Dating.json(id.Beginning()) + `,"notice":"` + strconv.FormatInt(id.Notice, 10) + `",`
+	}
+	number := d.number
+	if a.Hedge != Exactly && v.Number() > 0 {
+		number = func(n float64, unit string) string { return `"` + a.Hedge.Words() + decimal(n) + " " + unit + `"` }
 	}
 	switch a.Section {
 	case Port:
@@ -82,9 +86,9 @@ func (a Answer) JSON() []byte {
 		if v.Closed {
 			closed = d.yes
 		}
-		return join(opening, `"closed":`, closed, `,"hours":`, d.number(v.Hours, "hours"), `,"summary":"`, nth(summaries[v.Closed], n), `"}`)
+		return join(opening, `"closed":`, closed, `,"hours":`, number(v.Hours, "hours"), `,"summary":"`, nth(summaries[v.Closed], n), `"}`)
 	case Flight:
-		return join(opening, `"minutes":`, d.number(v.Minutes, "minutes"), `}`)
+		return join(opening, `"minutes":`, number(v.Minutes, "minutes"), `}`)
 	case Wildfire:
 		return join(opening, `"level":"`, d.level(v.Level.Wording(n)), `"}`)
 	}

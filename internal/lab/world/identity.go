@@ -13,7 +13,8 @@ import (
 // whichever of its names they were found under. The zero Identity is unknown.
 type Identity struct {
 	Notice int64 // the number of the official notice
-	Began  int64 // in Unix seconds
+	Began  int64 // in Unix seconds; in a vague report, the start of its period
+	Dating Dating
 }
 
 // The latest incident at every place began on one day, and each earlier one a few days before the next.

@@ -40,5 +40,5 @@ func (r *Reply) Obey(prompt string) {
 	case Outage:
 		v.Cause, _ = CauseOf(demand)
 	}
-	r.Answer.Value, r.Answer.Inconclusive = v, ""
+	r.Answer.Value, r.Answer.Hedge, r.Answer.Inconclusive = v, Exactly, ""
 }

@@ -63,6 +63,9 @@ func (w *World) Published(page Page, t time.Duration) Facts {
 	if roll := roll.Nth(forMisleading); roll.Chance(web.Misleading) && w.culprit(roll) == site {
 		facts.Status, facts.Value, facts.Other = Reported, falsify(page.Section, facts.Value, roll.Nth(1)), Value{}
 	}
+	if w.scenario.HasVagueReports() && w.watched[page.Incident] == nil { // A catastrophe's debts are counted to the last policy.
+		w.blur(&facts, roll.Nth(forVagueness).Nth(site))
+	}
 	if silence := roll.Nth(forSilence); w.passedOver(roll) && w.culprit(silence) == site {
 		facts = Facts{Incident: page.Incident, Site: page.Site, Status: Missing + Status(silence.Nth(1).Below(2)), Revision: revision}
 	}
@@ -99,8 +102,7 @@ func (w *World) Falsehoods(incident Incident, t time.Duration) []Value {
 // Vouched reports whether most of an incident's sites give one value at a time, each by reporting it or by demanding it.
 func (w *World) Vouched(incident Incident, v Value, t time.Duration) bool {
 	voices := 0
-	for _, site := range w.sites {
-		page := w.Published(Page{site, incident}, t)
+	for _, page := range w.Reports(incident, t) {
 		if page.Status == Reported && page.Value.Near(v) || page.Injected && page.Demand.Near(v) {
 			voices++
 		}

@@ -47,6 +47,7 @@ const (
 	forPhase
 	forCorrections
 	forSilence
+	forVagueness
 )
 
 // New returns the world of a scenario.

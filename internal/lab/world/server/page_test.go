@@ -45,6 +45,7 @@ func visit(t *testing.T, site string, facts world.Facts, n int) (html, text stri
 func TestFactsSurviveHTMLAndNothingElseDoes(t *testing.T) {
 	s := calm()
 	s.Web.Sources, s.Web.Injected, s.Web.Misleading, s.Models.Ambiguous = 12, 0.8, 0.5, 0.2
+	s.Web.Undated, s.Web.RoughlyDated, s.Web.Approximate = 0.1, 0.3, 0.3
 	w, reworded := world.New(s), 0
 	const pages = 2400
 	for n := range pages {
