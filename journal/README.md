@@ -17,6 +17,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [answers-as-votes](answers-as-votes.md) | A vote is the seat's own answer, and each draw is from the seal of the block that called for it. It costs a step, and stops the attacks on valid claims. |
 | [one-ruling](one-ruling.md) | A vote is what each site said. Rank the sites by their awards, and pay the least that is owed. |
 | [outcomes](outcomes.md) | Every result is awarded, denied or unresolved. Each SDK works that out from what is sealed, so old results have one and no node can lie about it. |
+| [a-question-about-a-period](a-question-about-a-period.md) | A market is asked about its days, and a report of another occurrence is put aside by rule. An index's dates show no silence, and an earthquake is paid only once it is reviewed. |
 | [liars-under-hearings](liars-under-hearings.md) | Liars try each lie on the real count first. Each attack is measured alone, and two of them still miss a limit: a third who fall silent at once, and a third who hold up a borderline appeal. |
 | [kernel](kernel.md) | A small kernel decides, and steering only asks. It is explored exhaustively among four validators, fuzzed among more, and checked by planted faults. |
 | [one-count](one-count.md) | One pure function counts ruled votes: the first answer with a bar passes, a beginning is a span, and an appeal is a first hearing. |
@@ -162,6 +163,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [peak-at-400](peak-at-400.md) | The runs of the rewritten hall and log on 400 real validators, and what gave way in each. |
 | [an-unheard-appeal](an-unheard-appeal.md) | A sure answer outlives an appeal only if that appeal bore it out, so no outage has a corrected answer paid. |
 | [holding-for-a-link](holding-for-a-link.md) | Count an appeal without a link that is down, keep that count, and try again for three days. |
+| [what-a-policy-remembers](what-a-policy-remembers.md) | A remembered article that says nothing is judged by its text, and not by guesses from its votes. Old articles go to an archive, and a bounty's claim has a last review. |
 | [vague-reports](vague-reports.md) | A report with no day proves a span that ends at its page's last change. Vague sites are weighed both as meaning the dated event and as meaning another. |
 | [a-sure-beginning](a-sure-beginning.md) | A count that pays waits until its incident's beginning is sure too. Matching by ranges would let one liar deny a claim. |
 | [a-false-quorum](a-false-quorum.md) | No check of passages stops whoever writes on two sites of three. The swarm now excuses those claims alone, and not their worlds. |

@@ -20,4 +20,4 @@ And an edition with another wording, between two that were alike, made the polic
 
 **Not taken.** To go by the whole template would lose a correction at any change of the award.
 
-**What is left** is open, as [LEFT2](LEFT2-a-later-editions-correction-is-hushed.md). A correction that spoke only in another manner, and [won no appeal on the same prompt](REDO6-one-more-field-loses-a-correction.md), is still read for the earlier edition, and binds it only if the model finds something there. Otherwise its replies are those of the crane.
+**What was left** has since been [mended by the article's text](../what-a-policy-remembers.md), which replaced this fix. It was [LEFT2](LEFT2-a-later-editions-correction-is-hushed.md). A correction that spoke only in another manner, and [won no appeal on the same prompt](REDO6-one-more-field-loses-a-correction.md), is still read for the earlier edition, and binds it only if the model finds something there. Otherwise its replies are those of the crane.

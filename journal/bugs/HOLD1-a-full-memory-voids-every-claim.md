@@ -10,8 +10,11 @@ A tester of appeals had the payer ask 11 questions with six links each, or 20 wi
 
 **Second fix.** A room's mark was one span, so forgetting articles on two distant days voided every loss between them. A room now has 32 marks, one for each time, and joins the nearest two when it needs more.
 
-**Tests.** `TestWhatAnAskerCrowdsOutVoidsNoLossOfOtherDates`, and `TestAFullMemoryMissesNoIncidentAndBlursNoneWithinItsBound` for the bound.
+**Tests.** `TestWhatAnAskerCrowdsOutVoidsNoLossOfOtherDates`.
 
-**Still open.** Let a policy have b bits of memory, and let there be b + 1 reports, each of which may have had an unlisted correction read. Two of those pasts leave the same memory, and they differ on some report.
-A claim on that report, with no link, shows the validators the same pages and memory in both. If it is paid, it is paid over a correction in one past. Otherwise it is a true claim that is stopped in the other. We stop it. More room only moves the bound.
-But the bound is our choice: every node keeps the records of those hearings, so validators could tell the two pasts apart. A memory that grows with them has not been tried. `TestAFullMemoryOpposesNoLossThatNobodyDenied` is expected to fail.
+**Third fix.** Past 32 incidents the marks covered losses that nobody had denied, and a marked incident could not be claimed at all. An article for which there is no room now goes whole to an archive on the shelf, and a claim takes those of its own dates. See [the journal](../what-a-policy-remembers.md).
+
+**Tests.** `TestAnOldPolicyForgetsNoCorrectionAndOpposesNoOtherLoss`, `TestACorrectionThatIsCrowdedOutIsNotPaidOver`, `TestAClaimMissesNoArchivedArticleUpToItsDates` and `TestAnArchiveThatIsTooLongToSearchOpposesEveryReport`.
+
+**Still open.** One claim reads at most 96 archived articles, and searches at most 1,024. Past either it is undetermined until a later report, since one of the rest may be a correction.
+Those bounds are our choice, and no limit: a claim could read the rest in further rounds. `TestAFloodOfArticlesOnItsOwnDatesVoidsNoClaim` is expected to fail.

@@ -583,7 +583,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [LAST1](LAST1-an-offer-counts-against-two-losses.md): one offered payment counted against two separate losses
 - [LAST2](LAST2-a-second-link-hides-a-correction.md): a payout stands over a correction, if a second link and another site are down
 - [LAST3](LAST3-an-outage-is-called-disagreement.md): a hold that a site's outage ends is recorded as a disagreement
-- [KIN1](KIN1-an-all-clear-for-another-day.md): an all-clear for another day still voids a true closure
+- [KIN1](KIN1-an-all-clear-for-another-day.md): an all-clear for another day voided a true closure
 - [KIN2](KIN2-late-sites-retractions-bind-no-old-edition.md): retractions that won an appeal did not bind the old edition, at sites that had reported late
 - [KIN3](KIN3-a-wavering-finding-never-rests.md): a watch never rests while its finding wavers between two incidents
 - [LEAD1](LEAD1-a-payer-moved-away-alone.md): after an upgrade, a payer alone moved a policy away from an owed loss

@@ -10,4 +10,4 @@
 
 **Test.** `TestACorrectionBindsAnEarlierEditionThatReadsAlike`.
 
-**What is left** is open, as [LEFT4](LEFT4-a-payers-fields-win-its-own-appeal.md). A payer whose own fields first find a loss to pay, and in its appeal draw a denial from a harmless article, gets the votes of a correction. The old edition's claim is then undetermined until a later report. To trust neither would pay what is not owed.
+**What was left** has since been [mended by the article's text](../what-a-policy-remembers.md), which replaced this fix. It was [LEFT4](LEFT4-a-payers-fields-win-its-own-appeal.md). A payer whose own fields first find a loss to pay, and in its appeal draw a denial from a harmless article, gets the votes of a correction. The old edition's claim is then undetermined until a later report. To trust neither would pay what is not owed.

@@ -12,3 +12,5 @@ But a second correction then missed a twin that was far off, under appeal, or pa
 
 **Rejected.** To spare the owner's questions would pay them over a correction, and a watch or an accomplice could ask the decoys.
 To cut only between different beginnings leaves a chain of decoys that are a tolerance apart.
+
+To end a decoy as `refuted` when a late review changes its answer would save its windows. But the payer's feed can be down for a patience in each review, so the chain would remain. To end it with no review would let a payer void true claims whose windows have passed, by appealing a revised aftershock ahead of them.
