@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
+	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
@@ -251,6 +252,11 @@ func TestALaterPartHasItsOwnTermsIfTheyPayMore(t *testing.T) {
 		q := l.await(l.ask("p", "later"), time.Minute)
 		if q.Paid != 35000 || q.Outcome().Ruling != (contract.Ruling{Award: 36000, Terms: 1}) || q.Bound.Version != 2 || isInFlight != (q.Begun == nil) {
 			t.Errorf("under version %d, it is %s", q.Bound.Version, ledgerTell(q))
+		}
+		for _, seat := range view.Record(q, must(new(dossier.GroundsOf(l.hall, q)).CaseOf(q))).Rounds[0].Seats {
+			if seat.Agrees && seat.Award != 36000 {
+				t.Errorf("its record shows a seat that agrees, with an award of %d", seat.Award)
+			}
 		}
 	}
 }

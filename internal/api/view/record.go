@@ -75,7 +75,7 @@ func round(r *certificate.Round, c *contract.Case, against *contract.Ruled, brie
 		voices, _ := c.Template().UnpackVote(vote)     // It was taken.
 		ruled, _ := c.RuleVote(voices, against, false) // If that fails, the vote is worth nothing.
 		ruling := ruled.Ruling
-		if r.Ruling.Notes(contract.EarlierTerms) {
+		if r.Ruling.Notes(contract.EarlierTerms) || slices.Contains(r.Each, r.Ruling) { // Seats are shown under the terms that gave the award.
 			ruling = ruled.Under(r.Ruling.Terms)
 		}
 		proposals[i] = client.Proposal{Answer: c.Resolve(ruled.Shown).JSON(), Award: ruling.Award, Note: ruling.Note}
