@@ -165,6 +165,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [holding-for-a-link](holding-for-a-link.md) | Count an appeal without a link that is down, keep that count, and try again for three days. |
 | [what-a-policy-remembers](what-a-policy-remembers.md) | A remembered article that says nothing is judged by its text, and not by guesses from its votes. Old articles go to an archive, and a bounty's claim has a last review. |
 | [vague-reports](vague-reports.md) | A report with no day proves a span that ends at its page's last change. Vague sites are weighed both as meaning the dated event and as meaning another. |
+| [vague-stubs](vague-stubs.md) | Each stub site is as vague as it likes about each incident. A claim must be settled if most sites prove it, and the checkers pay by one sum. |
 | [a-sure-beginning](a-sure-beginning.md) | A count that pays waits until its incident's beginning is sure too. Matching by ranges would let one liar deny a claim. |
 | [a-false-quorum](a-false-quorum.md) | No check of passages stops whoever writes on two sites of three. The swarm now excuses those claims alone, and not their worlds. |
 | [benching-the-honest](benching-the-honest.md) | A dissent that a model family shares weighs a twelfth, and marks fade while a validator is away. |

@@ -131,8 +131,9 @@ class Terms(Script):
         """One claim comes before any report, and one before its closure. Neither bars a later one. Every answer is audited."""
         [contract] = await self.policies("port_audited")
         await self.pays("Z11", 0, contract)
-        await self.tell(book.closure(now() + 5 * DAY, 55), "coming")
-        await self.pays("Z20", 0, contract, "coming", "began_after_asked")
+        # No past event is later than its page, so these sites are unclear.
+        await self.tell_apart(book.CONFLICT, "coming", dict.fromkeys(self.sites, book.closure(now() + 5 * DAY, 55)))
+        await self.pays("Z20", 0, contract, "coming")
         await self.tell(book.closure(self.began, 55))
         await self.pays("Z11", 500, contract)
 
