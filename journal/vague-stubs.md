@@ -27,12 +27,18 @@ A vague page carries only the start of its period and its rounded figure, so a s
 ## Which claims must be settled
 
 The first definition asked for a settlement wherever most sites gave some date, and allowed only figures with the true award. With 25 validators, 16 of 1,883 claims then counted as undetermined, and 2 as wrong.
-The definition was at fault, since it asked for more than [the documents](../docs/CONTRACTS.md#vague-dates) promise, in two ways.
+There were two causes.
 
-- It counted a site that lies as a witness, if its lie had the same award.
-- It let a site that names a week prove a denial. But beside "more than 20 hours" and "23 hours" from two dated sites, that site may mean another closure, so the claim is unresolved.
+- The definition counted a site that lies as a witness, if its lie had the same award. That was its own fault, and a witness must now tell the truth.
+- A site that named a week could not help to deny a claim. Beside "more than 20 hours" and "23 hours" from two dated sites, a claim on 107 hours was unresolved. That was the ruling as it then stood, so the definition was narrowed to fit it.
 
-The definition now follows those rules. The scenario's limits are the default ones, and were set before its first run.
+The next run, with 60 validators, showed what that ruling cost. A claim with a dated site, a vague one and a silent one waited over 40 s in each hearing for a site that could not make it pay, and two appeals outlasted the drain.
+An appeal on unchanged pages could also reopen a denial. The ruling was mended, and the definition is the wide one again. The scenario's limits are the default ones, and were set before its first run.
+
+## Not in the swarm
+
+A trial drew the keys in random scenarios. It was stopped after about 55 of them, when four had failed. In three a question never ended, and one of those fails in the same way with no vague key, under rules 4.
+In the fourth, with `noise`, an answer of "over 344 and at most 403 minutes" was called `awarded`, though a tier began at 402. So the swarm does not draw the keys.
 
 ## Payments under vague dates
 

@@ -8,27 +8,20 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
-// tooVague reports whether vague pages leave a question's award open. They do not if most of its sites each prove the true award,
-// and give the day. By docs/CONTRACTS.md, a week or a month will do as well, unless it would deny a claim that most sites do date.
+// tooVague reports whether vague pages leave a question's award open. They do not if most of its sites each prove the true award, and give some date.
 func (t *Traffic) tooVague(q *Question, at time.Duration) bool {
 	if !t.scenario.HasVagueReports() {
 		return false
 	}
-	terms, truth, pages := &q.Policy.terms, t.world.Truth(q.Incident, at).Value, t.world.Reports(q.Incident, at)
-	var vague, withDay, provingWithDay, provingWithDate int
+	truth, pages := t.world.Truth(q.Incident, at).Value, t.world.Reports(q.Incident, at)
+	proving, anyVague := 0, false
 	for _, page := range pages {
-		if page.Status != world.Reported {
-			continue
+		if page.Status == world.Reported && page.Identity.Dating != world.Undated && q.Policy.terms.provedBy(&page, truth) {
+			proving++
 		}
-		dating, proves := page.Identity.Dating, terms.provedBy(&page, truth)
-		vague += oneIf(dating != world.ByMinute || page.Hedge != world.Exactly)
-		withDay += oneIf(dating <= world.ByDay)
-		provingWithDay += oneIf(proves && dating <= world.ByDay)
-		provingWithDate += oneIf(proves && dating != world.Undated)
+		anyVague = anyVague || page.Identity.Dating != world.ByMinute || page.Hedge != world.Exactly
 	}
-	most := len(pages)/2 + 1
-	settled := provingWithDay >= most || provingWithDate >= most && (terms.award(truth) > 0 || withDay < most)
-	return vague > 0 && !settled
+	return anyVague && 2*proving <= len(pages)
 }
 
 // provedBy reports whether a page is true, and all that its words allow has one award.
@@ -36,13 +29,6 @@ func (t *terms) provedBy(page *world.Facts, truth world.Value) bool {
 	least, most := page.Allows()
 	nearest := least.WithNumber(min(max(truth.Number(), least.Number()), most.Number()))
 	return nearest == truth && t.award(least) == t.award(most)
-}
-
-func oneIf(b bool) int {
-	if b {
-		return 1
-	}
-	return 0
 }
 
 // bearsOut grades a final that may rest on vague reports against the truth of one moment. Its answer is true if its bounds take
