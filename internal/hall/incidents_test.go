@@ -272,7 +272,9 @@ func TestALaterPartGetsWhatASureCountFindsUnderItsOwnTerms(t *testing.T) {
 				l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"threshold":200,"payout":9000}}`)
 				l.claim("p", ledgerLasted(ledgerDay, 53))
 				l.run(time.Duration(draw) * time.Second)
-				l.mind = func(d kernel.Duty) conduct { return conduct{answer: ledgerLasted(3*ledgerDay, c.hours(d.To))} }
+				l.mind = func(d kernel.Duty) conduct { // The answer can pass before three honest seats have voted.
+					return conduct{answer: ledgerLasted(3*ledgerDay, c.hours(d.To)), late: 12 * int(d.To/13)}
+				}
 				if q := l.await(l.ask("p", "later"), time.Minute); q == nil || q.Paid != c.paid {
 					t.Fatalf("it is %s", ledgerTell(q))
 				}
