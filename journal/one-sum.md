@@ -65,6 +65,7 @@ Those are from one run of `BenchmarkClaim` in `rules/ledger`, on a busy machine.
 
 - To convert the stored incidents at an upgrade, in place of replaying the results, carried a wrong sum in 17 of 1,000 crowded lives. To replay the results twice overpaid in 19 of 2,000.
 - The model had met no span over 50 hours. With weeks, months and years, a new property found that it took the least award of a version that had been replaced before its time, and so had never applied.
+- A claim may be paid for a loss of another period, which its own period's state could not hold. That ended it undetermined. A state that fails now stays as it was, and the loss is paid.
 - The note first counted a claim's own earlier entry as a sure loss. So a claim in doubt, made again, said `already_paid`.
 - We expected no change ever to lower what a loss is owed. A span that runs on past its loss cannot be told from a loss that began after the change, so a change can. The hindsight tests allow that only for such a span, and only with the note. That is a limit.
 
@@ -109,6 +110,7 @@ Other tests changed in what they ask, and in no total.
 
 - Those that expected the cause `beginning_in_doubt` expect a final result with that note. In `TestOneSiteOfTwoCannotHaveAnIncidentPaidTwice`, the doubt now ends once the first loss is dated exactly.
 - `TestWhatIsSettledInDoubtIsWhatIsOwed` compared each settled payment, and left claims in doubt out of both policies. Those now count, so it asks that the vaguer policy is never ahead, and is behind only after a note.
+- `TestARestoredHallSettlesAlikeAfterAnAmendmentThatKeepsTheParams` needs a state whose failure ends a claim. That no longer happens to a loss in a ledger, so its template pays every time.
 - `TestTheTenThousandthIncidentPaysOnce` measures the policy's growth from its thousandth incident, since the ledger's sums are part of it.
 - The hindsight rules have lost their waivers for chains, for close calls at the edge of the hours, for rounding and for doubts in `order`, which now asks for equal totals. `same_terms` asked that later changes never matter. It now asks that they never pay less than a cancellation would, and that a cancellation takes nothing.
   `limits` holds the total to the sum of the periods' highest limits, since no money is booked to a period. `shares` expects a move of the share behind an aggregate deductible to be refused.
