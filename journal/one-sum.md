@@ -66,12 +66,19 @@ Those are from one run of `BenchmarkClaim` in `rules/ledger`, on a busy machine.
 - To convert the stored incidents at an upgrade, in place of replaying the results, carried a wrong sum in 17 of 1,000 crowded lives. To replay the results twice overpaid in 19 of 2,000.
 - The model had met no span over 50 hours. With weeks, months and years, a new property found that it took the least award of a version that had been replaced before its time, and so had never applied.
 - A claim may be paid for a loss of another period, which its own period's state could not hold. That ended it undetermined. A state that fails now stays as it was, and the loss is paid.
+- At first every claim took three more allocations, even one that was awarded nothing, since closures kept its ask and its terms. The budget of a question caught that.
 - The note first counted a claim's own earlier entry as a sure loss. So a claim in doubt, made again, said `already_paid`.
 - We expected no change ever to lower what a loss is owed. A span that runs on past its loss cannot be told from a loss that began after the change, so a change can. The hindsight tests allow that only for such a span, and only with the note. That is a limit.
 
 ## What was run
 
-The ledger's properties are held against an oracle that tries every choice of incidents, with spans from a moment to a year, and undated ones.
+| what | result |
+|---|---|
+| The ledger's 15 properties, against an oracle that tries every choice of incidents, with spans from a moment to a year, and undated ones | None broke, in 10,000 cases each |
+| The hindsight rules that need no watch, on 2,000 new lives each, both plain and crowded | None broke |
+| The same rules with vague spans, on 500 lives each, of the usual seeds | None broke. A run on 2,000 new lives was cut off by the time limit of `go test` |
+| The 39 scripts of earlier bugs of payment, on real processes | 34 pass. PAY2 and PAY11 ask for totals that were changed on purpose, and PAY14 for a template that is now refused. [LEAD21](bugs/LEAD21-an-early-claim-outlives-a-lowered-payout.md) and [OLD10](bugs/OLD10-one-reading-passed-three-counts.md) show what they did before, which their pages call limits |
+| `consortium`, once, in simulated time | All 251,791 that were owed were paid, the last after 76 s, where the limit is 90 |
 
 ## Tests whose totals changed
 

@@ -62,10 +62,11 @@ func (c *Contract) judges(ask *Ask) func(lo, hi int64) bool {
 	if len(c.Moves) == 0 {
 		return nil
 	}
-	edition := c.Edition(ask.Edition.Moves)
-	before := func(began, unix int64) bool { return ask.Case.BeganBefore(began, time.UnixMilli(unix)) }
+	own := &Ask{Edition: ask.Edition, Case: ask.Case} // To keep the ask itself would put that of every claim on the heap.
+	edition := c.Edition(own.Edition.Moves)
+	before := func(began, unix int64) bool { return own.Case.BeganBefore(began, time.UnixMilli(unix)) }
 	return func(lo, hi int64) bool {
-		return (edition.From == 0 || !before(lo, edition.From)) && (edition.Until == 0 || before(hi, edition.Until)) && !c.isAfterKeep(ask, lo)
+		return (edition.From == 0 || !before(lo, edition.From)) && (edition.Until == 0 || before(hi, edition.Until)) && !c.isAfterKeep(own, lo)
 	}
 }
 

@@ -29,18 +29,12 @@ func (c *Case) payOn(basis payout.Basis, ruling Ruling, reading *object) (payout
 	if reading == nil {
 		return payout.Payment{Note: basis.Note}, nil
 	}
-	return payout.Settle(ruling.Award, basis, c.payTerms(ruling, reading))
-}
-
-// payTerms leave an aggregate deductible to the ledger.
-func (c *Case) payTerms(ruling Ruling, reading *object) payout.Terms {
-	t := c.template
-	return payout.Terms{Rations: t.RationsByState(), Pay: func(state []byte, due int64) (int64, error) {
-		if t.HasDeductible() {
+	return payout.Settle(ruling.Award, basis, payout.Terms{Rations: c.template.RationsByState(), Pay: func(state []byte, due int64) (int64, error) {
+		if c.template.HasDeductible() { // The ledger has taken that off.
 			return due, nil
 		}
 		return c.runPay(ruling, reading, state, due)
-	}}
+	}})
 }
 
 func (c *Case) runPay(ruling Ruling, reading *object, state []byte, due int64) (_ int64, err error) {
@@ -77,11 +71,11 @@ func (c *Case) Worth(ruling Ruling, a Answer) (int64, error) {
 	} else if c.template.pay == nil || c.template.PayReadsState() {
 		return ruling.Award, nil
 	}
-	reading, err := c.readingOf(ruling, a)
-	if err != nil || reading == nil {
+	pay, _, err := c.PayAsWritten(ruling, a)
+	if pay == nil {
 		return 0, err
 	}
-	return c.payTerms(ruling, reading).Worth(nil, ruling.Award)
+	return payout.Terms{Pay: pay}.Worth(nil, ruling.Award)
 }
 
 // SettleOn is [Case.Pay], and also returns the state that the payment leaves. That is worked out under the period's

@@ -19,6 +19,7 @@ type Shelf func(from int64) iter.Seq2[int64, func() *Storm]
 // storms are those of a ledger that are in memory.
 type storms struct {
 	shelf  Shelf
+	known  [2]int64         // a stretch of time in which the shelf has no storm that has not been read
 	held   []*Storm         // in order
 	stored map[int64]*Storm // each that has been read from the shelf, by its Hi, even if another has since taken it in
 }
@@ -39,18 +40,27 @@ func (l *Ledger) Near(lo, hi int64) (entries []Entry) {
 // stormsNear returns the storms that are within the hours of some time.
 func (l *Ledger) stormsNear(lo, hi int64) []*Storm {
 	lo, hi = lo-l.hours, hi+l.hours
-	if l.shelf != nil {
-		for end, read := range l.shelf(lo) {
-			if l.stored[end] == nil {
-				l.take(read())
-			}
-			if end >= hi {
-				break
-			}
-		}
+	if l.shelf != nil && (l.stored == nil || lo < l.known[0] || hi > l.known[1]) {
+		l.read(lo, hi)
 	}
 	end := sort.Search(len(l.held), func(i int) bool { return l.held[i].Hull.Lo > hi })
 	return l.held[l.firstFrom(lo):end]
+}
+
+// read takes from the shelf every storm that reaches into some time.
+func (l *Ledger) read(lo, hi int64) {
+	if l.stored == nil {
+		l.stored = map[int64]*Storm{}
+	}
+	for end, storm := range l.shelf(lo) {
+		if l.stored[end] == nil {
+			l.take(storm())
+		}
+		if end >= hi {
+			break
+		}
+	}
+	l.known = [2]int64{lo, hi}
 }
 
 func (s *storms) firstFrom(hi int64) int {
@@ -59,9 +69,6 @@ func (s *storms) firstFrom(hi int64) int {
 
 // take holds a storm that has been read from the shelf.
 func (l *Ledger) take(read *Storm) {
-	if l.stored == nil {
-		l.stored = map[int64]*Storm{}
-	}
 	l.stored[read.Hull.Hi], l.steps = read, l.steps+len(read.Entries)
 	l.held = slices.Insert(l.held, l.firstFrom(read.Hull.Hi), read)
 }
