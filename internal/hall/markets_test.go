@@ -68,6 +68,26 @@ func TestAMarketGoesByItsPeriod(t *testing.T) {
 			c.appeal(certificate.Payer, id)
 			c.expectFinal(id, 1000)
 		},
+		"the loser appeals with a vague later launch": func(c *court) {
+			c.publish("a b c", "1", january(3), launchedOn(2))
+			for _, site := range []string{"a", "b", "c"} {
+				c.list(site, site+"/news/1")
+			}
+			c.openMarket()
+			id := c.accepted(c.claim(), 1000)
+			c.publish("a b c", "1", january(3), "This story has expired.")
+			c.appeal(certificate.Payer, id, c.report("a b c", "2", `{"happened": true, "when": "week of 2027-01-11", "vague": true}`)...)
+			c.expectFinal(id, 1000)
+		},
+		"or with one that was called off": func(c *court) {
+			id := c.acceptedYes()
+			links := c.report("a b c", "2", `{"happened": false}`)
+			c.publish("a b c", "1", january(12), "This story has expired.")
+			c.appeal(certificate.Payer, id, links...)
+			if q := c.result(id); string(q.Outcome().Answer) == `{"happened":false}` {
+				c.t.Error(tellOf(q))
+			}
+		},
 		"the reports are redated in place, to after the close": func(c *court) {
 			id := c.acceptedYes()
 			c.report("a b c", "1", launchedOn(12))

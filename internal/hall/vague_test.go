@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/rules/payout"
 )
 
 // closedIn is a report that gives only a period, or no date if that is "".
@@ -109,4 +111,32 @@ func TestAPolicyRemembersAnUndatedCorrection(t *testing.T) {
 	c.expectUnresolved(first)
 	c.expectUnresolved(twin)
 	c.expectUnresolved(c.claim())
+}
+
+// The closure of the 2nd has been paid. Site b still tells of it, by its month. The next one was short, as c says, and a exaggerates it.
+func TestAVagueSiteAndAFalseOneGetNoLossPaidTwice(t *testing.T) {
+	t.Parallel()
+	c := newCourt(t, 7)
+	c.coverByPages("a b c", "")
+	first := closedSince(january(2), 53)
+	c.board(first, first, first)
+	c.expectFinal(c.claim(), 1000)
+	c.board(closedHours(53), closedIn("2027-01", 53), closedHours(31))
+	later := c.now.Add(time.Minute)
+	c.runUntil(func() bool { return c.now.After(later) })
+	if q := c.expectFinal(c.claim(), 0); q.Note != payout.InDoubt {
+		t.Errorf("it is %s", tellOf(q))
+	}
+}
+
+func TestALinkFromLastYearVoidsNoPaymentByTheWeek(t *testing.T) {
+	t.Parallel()
+	for _, says := range []string{closedIn("", 3), stayedOpen, "We withdraw"} {
+		t.Run(says, func(t *testing.T) {
+			c := vagueCourt(t, closedIn("week of 2027-01-04", 53))
+			id := c.accepted(c.claim(), 1000)
+			c.appeal(certificate.Payer, id, c.publish("a b", "old", january(-400), says)...)
+			c.expectFinal(id, 1000)
+		})
+	}
 }
