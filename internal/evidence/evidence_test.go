@@ -160,8 +160,8 @@ func TestVoices(t *testing.T) {
 func TestVagueVoices(t *testing.T) {
 	for name, c := range map[string]struct{ pages, want, since string }{
 		"an undated report":                   {"day=13 own=undated:53", "53", "1900-01-01"},
-		"a follow-up hides no date":           {"day=13 own=53; day=14 own=undated:53", "53", "2020-01-11"},
-		"nor a week":                          {"day=13 own=week:53; day=14 own=undated:53", "53", "2020-01-05"},
+		"a follow-up hides no date":           {"day=13 own=53; day=14 own=undated:53", "53 or 53", "2020-01-11"},
+		"nor a week":                          {"day=13 own=week:53; day=14 own=undated:53", "53 or 53", "2020-01-05"},
 		"it may correct a figure":             {"day=13 own=53; day=14 own=undated:31", "53 or 31", "2020-01-11"},
 		"it supersedes no vague report":       {"day=13 own=undated:53; day=14 own=undated:31", "31 or 53", "1900-01-01"},
 		"nor a withdrawal":                    {"day=13 own=withdrawn; day=14 own=undated:53", "disputed", ""},

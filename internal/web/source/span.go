@@ -54,24 +54,33 @@ func (s Span) Published(at Stamp) Span {
 	return s.Changed(at)
 }
 
-// Changed returns the span widened by a stated change.
+// Changed returns the span widened by a stated change. Its end loses its offset if a time that states none may be later.
 func (s Span) Changed(at Stamp) Span {
+	other := at
 	if at.End().After(s.To.End()) {
-		s.To = at
+		s.To, other = at, s.To
+	}
+	if s.To.HasOffset && other.latest().After(s.To.At) && !other.IsDay && other.At.Format(time.DateTime) != s.To.At.Format(time.DateTime) {
+		s.To.HasOffset = false
 	}
 	return s
 }
 
 // Latest returns the last moment at which the page may have been changed, or the zero time if it states no publication.
 func (s Span) Latest() time.Time {
-	const furthestWest = 12 * time.Hour
-	switch {
-	case !s.IsStated():
+	if !s.IsStated() {
 		return time.Time{}
-	case s.To.HasOffset:
-		return s.To.At
 	}
-	return s.To.End().Add(furthestWest)
+	return s.To.latest()
+}
+
+// latest returns the last moment that a stamp can mean, in any zone.
+func (s Stamp) latest() time.Time {
+	const furthestWest = 12 * time.Hour
+	if s.HasOffset {
+		return s.At
+	}
+	return s.End().Add(furthestWest)
 }
 
 // greatestOffset is how far any zone is from UTC.
