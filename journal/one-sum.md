@@ -76,7 +76,7 @@ Those are from one run of `BenchmarkClaim` in `rules/ledger`, on a busy machine.
 |---|---|
 | The ledger's 14 properties, against an oracle that tries every choice of incidents, with spans from a moment to a year, and undated ones | None broke, in 10,000 cases each |
 | The hindsight rules that need no watch, on 2,000 new lives each, both plain and crowded | None broke |
-| The same rules with vague spans, on 500 lives each, of the usual seeds | None broke. A run on 2,000 new lives was cut off by the time limit of `go test` |
+| The same rules with vague spans, on 600 new lives each | None broke. A run on 2,000 was cut off by the time limit of `go test`. A rule on watches does break with such spans, which is [LIFE8](bugs/LIFE8-a-vague-loss-hides-a-lesser-one.md) |
 | The 39 scripts of earlier bugs of payment, on real processes | 34 pass. PAY2 and PAY11 ask for totals that were changed on purpose, and PAY14 for a template that is now refused. [LEAD21](bugs/LEAD21-an-early-claim-outlives-a-lowered-payout.md) and [OLD10](bugs/OLD10-one-reading-passed-three-counts.md) show what they did before, which their pages call limits |
 | `consortium`, once, in simulated time | All 251,791 that were owed were paid, the last after 76 s, where the limit is 90 |
 

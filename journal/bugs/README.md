@@ -658,6 +658,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [LIFE5](LIFE5-a-watch-after-a-chain-of-losses.md): a watch can miss a sum after a chain of losses across a renewal
 - [LIFE6](LIFE6-a-memo-skips-a-payments-update.md): validators could differ on a policy's state, by what each had settled before
 - [LIFE7](LIFE7-repeated-claims-add-to-a-watch.md): repeated claims on a chain of losses can add to what a watch was paid
+- [LIFE8](LIFE8-a-vague-loss-hides-a-lesser-one.md): a vaguely dated loss hides a lesser one from a watch
 - [LOG1](LOG1-a-422-is-not-for-good.md): a claim gets 422, and is paid all the same
 - [LOG2](LOG2-a-wait-outlasts-its-timeout.md): a wait got its 503 eight seconds after its timeout
 - [LOG3](LOG3-windows-run-while-all-replay.md): appeal windows ran out while every node was replaying
