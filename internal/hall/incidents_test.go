@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
+	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
@@ -252,6 +253,11 @@ func TestALaterPartHasItsOwnTermsIfTheyPayMore(t *testing.T) {
 		if q.Paid != 35000 || q.Outcome().Ruling != (contract.Ruling{Award: 36000, Terms: 1}) || q.Bound.Version != 2 || isInFlight != (q.Begun == nil) {
 			t.Errorf("under version %d, it is %s", q.Bound.Version, ledgerTell(q))
 		}
+		for _, seat := range view.Record(q, must(new(dossier.GroundsOf(l.hall, q)).CaseOf(q))).Rounds[0].Seats {
+			if seat.Agrees && seat.Award != 36000 {
+				t.Errorf("its record shows a seat that agrees, with an award of %d", seat.Award)
+			}
+		}
 	}
 }
 
@@ -272,7 +278,9 @@ func TestALaterPartGetsWhatASureCountFindsUnderItsOwnTerms(t *testing.T) {
 				l := ledgerAmended(t, ledgerByIncident, record.Amend, `{"params":{"threshold":200,"payout":9000}}`)
 				l.claim("p", ledgerLasted(ledgerDay, 53))
 				l.run(time.Duration(draw) * time.Second)
-				l.mind = func(d kernel.Duty) conduct { return conduct{answer: ledgerLasted(3*ledgerDay, c.hours(d.To))} }
+				l.mind = func(d kernel.Duty) conduct { // The answer can pass before three honest seats have voted.
+					return conduct{answer: ledgerLasted(3*ledgerDay, c.hours(d.To)), late: 12 * int(d.To/13)}
+				}
 				if q := l.await(l.ask("p", "later"), time.Minute); q == nil || q.Paid != c.paid {
 					t.Fatalf("it is %s", ledgerTell(q))
 				}
