@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // These stories run from pages to a ruling, with a model that names each period rightly. They are of March 2020, in New York.
@@ -127,7 +128,7 @@ func resultOf(t *testing.T, template string, pages []telling) string {
 	switch {
 	case ruled.Ruling.Award > 0:
 		return pays
-	case ruled.Waits, c.Resolve(ruled.Answer).Inconclusive() != "", ruled.Ruling.High > 0, ruled.Ruling.Notes(contract.NotWorkedOut):
+	case ruled.Waits, c.Resolve(ruled.Answer).Inconclusive() != "", ruled.Ruling.Notes(contract.AcrossThreshold), ruled.Ruling.Notes(contract.NotWorkedOut):
 		return staysOpen
 	}
 	return denies
@@ -204,6 +205,70 @@ func TestACoverTakesAVagueReportForWhatItProves(t *testing.T) {
 		"nearly two days":                          {telling{when: theDay, hours: "nearly 2 days"}.twice(), denies},
 		"nearly 50 hours":                          {telling{when: theDay, hours: "nearly 50"}.twice(), staysOpen},
 	})
+}
+
+const beforeCover, didNotHappen = "2020-02-03T09:00:00Z", `{"happened": false}`
+
+// agreeingCover needs its sites to agree on the hours.
+var agreeingCover = strings.Replace(vagueCover, "combine: {hours: largest}\n", "", 1)
+
+func TestNoFigureIsPaidUnderTheDateOfOtherSites(t *testing.T) {
+	t.Parallel()
+	thisYear := telling{when: "2020"}.twice()
+	tell(t, vagueCover, map[string]vagueStory{
+		"they give a day":      {append(telling{when: theDay, hours: "31"}.on("post", "herald", "star"), thisYear...), staysOpen},
+		"they give a week":     {append(telling{when: "week of 2020-03-16", hours: "31"}.on("post", "herald", "star"), thisYear...), staysOpen},
+		"one of them is false": {[]telling{{site: "post", when: theDay, hours: "31"}, {site: "herald", when: theDay}, thisYear[0]}, staysOpen},
+	})
+}
+
+func TestNoVagueReportIsDeniedUnderAnOlderDate(t *testing.T) {
+	t.Parallel()
+	short := telling{when: "2020-02-02 -05:00", hours: "3", published: beforeCover}
+	tell(t, agreeingCover, map[string]vagueStory{
+		"a short closure before the cover": {append(short.twice(), telling{}.twice()...), staysOpen},
+		"and then one of this year":        {append(short.twice(), telling{when: "2020"}.twice()...), staysOpen},
+		"on other sites":                   {append(short.twice(), telling{}.on("post", "herald", "star")...), staysOpen},
+		"one that is undated too":          {append(telling{hours: "3", published: beforeCover}.twice(), telling{}.twice()...), staysOpen},
+		"one that was as long":             {append(telling{when: short.when, published: beforeCover}.twice(), telling{}.twice()...), staysOpen},
+		"both are short":                   {append(short.twice(), telling{hours: "31"}.twice()...), denies},
+		"a later article recalls 2019":     {append(telling{when: theDay}.twice(), telling{when: "2019", hours: "3", published: afterClose}.twice()...), staysOpen},
+		"a change that states no offset":   {telling{published: "2020-03-09T23:00:00-04:00", changed: "2020-03-10T02:00:00"}.twice(), staysOpen},
+	})
+}
+
+func TestOnlyAPageFromBeforeAVagueEventIsPassedOver(t *testing.T) {
+	t.Parallel()
+	lastWeek := telling{when: "week of 2020-03-16", published: afterClose}.twice()
+	tell(t, agreeingCover, map[string]vagueStory{
+		"the port stayed open in February": {append(telling{reply: didNotHappen, published: beforeCover}.twice(), lastWeek...), pays},
+		"it stayed open in that week":      {append(telling{reply: didNotHappen}.twice(), lastWeek...), staysOpen},
+	})
+}
+
+func TestAReportWithNoTimeDecidesNoPeriodAgainstOneThatHas(t *testing.T) {
+	t.Parallel()
+	inMarch := vagueMarket + "\nperiod: {of: when, from: '\"2020-03-10\"', until: '\"2020-03-31\"', zone: '\"America/New_York\"'}"
+	calledOff, inFebruary := telling{reply: didNotHappen, published: afterClose}.twice(), "2020-02-02 -05:00"
+	tell(t, inMarch, map[string]vagueStory{
+		"the next one is called off": {append(telling{when: theDay}.twice(), calledOff...), staysOpen},
+		"after an undated report":    {append(telling{}.twice(), calledOff...), staysOpen},
+		"it is only called off":      {calledOff, denies},
+	})
+	tell(t, strings.Replace(inMarch, "period: {", "period: {never_before: 'true', ", 1), map[string]vagueStory{
+		"it happens only once":          {telling{}.twice(), pays},
+		"but it happened in February":   {append(telling{when: inFebruary, published: beforeCover}.twice(), telling{}.twice()...), staysOpen},
+		"as a later article gives away": {append(telling{when: inFebruary, published: afterClose}.twice(), telling{}.twice()...), staysOpen},
+	})
+}
+
+// The closure began on the cover's first day, in New York. The follow-ups name that day, and no place.
+func TestAPlainDayHidesNoCloserDate(t *testing.T) {
+	known.Bug(t, "VAGUE9", "it stays open")
+	pages := append(telling{when: "2020-03-10 -04:00"}.twice(), telling{when: "2020-03-10", published: afterClose}.twice()...)
+	if got := resultOf(t, agreeingCover, pages); got != pays {
+		t.Errorf("it %s", got)
+	}
 }
 
 func TestWorkFailsByOmissionButPassesOnlyOnAPassage(t *testing.T) {
