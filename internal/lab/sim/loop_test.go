@@ -12,7 +12,7 @@ func TestAClosedLoopMakesBlocksGrowWithWhatTheirBytesCost(t *testing.T) {
 	run := func(changes string) (gain, step float64) {
 		s := must(parse(string(scenarios.Source("peak"))).With(scenario.Overrides{Validators: 16}))
 		s.Duration, s.Stories = 30*time.Second, nil
-		r := must(Run(t.Context(), s, Options{LogDelay: LoopDelay, VoteCost: LoopVoteCost, Crowded: true, Loop: must(ParseLoop(changes))}))
+		r := must(Run(t.Context(), s, Options{LogDelay: LoopDelay, Loop: must(ParseLoop(changes))}))
 		if r.Violations > 0 || r.Unfinished > 0 {
 			t.Fatalf("%s: %d violations, and %d unfinished", changes, r.Violations, r.Unfinished)
 		}
