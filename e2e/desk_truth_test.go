@@ -320,15 +320,20 @@ func aWindowThatClosesFirstIsQueued(l lab) {
 	l.wait(id, client.UntilAccepted)
 	_, err := l.Client.Appeal(l.ctx, id, "rorvik/appeal", "It was shorter.")
 	l.check(err)
-	heard, _ := l.wait(id, client.UntilHeard)
-	windows := heard.Windows
+	l.wait(id, client.UntilHeard)
 	for _, c := range []struct {
-		before time.Time
-		want   string
-	}{{windows.Payer.Until, "rorvik/gale"}, {windows.Claimant.Until.Add(-time.Minute), "There are none"}} {
+		side    string
+		earlier time.Duration
+		want    string
+	}{{"payer", 0, "rorvik/gale"}, {"claimant", time.Minute, "There are none"}} {
 		b := l.signIn(l.Info.Nodes[0].URL, token)
-		// The node is asked as if the day ahead ended then.
-		b.eval(fmt.Sprintf(`(real => window.fetch = (path, request) => real(path.replace(/_before=[^&]*/, "_before=" + encodeURIComponent(%q)), request))(fetch)`, c.before.Format(time.RFC3339Nano)))
+		// The node is asked as if the day ahead ended with one side's window, or just before. A stall of the log puts both windows off, so the end is read each time.
+		b.eval(fmt.Sprintf(`(real => window.fetch = async (path, request) => {
+			if (!path.includes("_before=")) return real(path, request);
+			const { windows } = await (await real("v1/questions/%s", request)).json();
+			const end = new Date(Date.parse(windows.%s.appealable_until) - %d);
+			return real(path.replace(/_before=[^&]*/, "_before=" + encodeURIComponent(end.toJSON())), request);
+		})(fetch)`, id, c.side, c.earlier.Milliseconds()))
 		b.visit("queues")
 		b.await(firstQueue, c.want)
 	}
