@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 )
@@ -125,6 +126,17 @@ func TestAQuestionThatTheDoorTookEndsInTimeOnAHardSeed(t *testing.T) {
 	trial.Scenario.Seed = 720432
 	if err := trial.Play(t.Context()).Failure; err != nil {
 		t.Fatal(err)
+	}
+}
+
+// Liars can keep an appeal waiting for its patience and its last hearing. A drain that is shorter calls that a violation.
+func TestADrainOutlastsTheWaitOfOneAppeal(t *testing.T) {
+	known.Bug(t, "DRAIN2", "an appeal may wait for")
+	s := Draw(10000050).Scenario
+	var q certificate.Question
+	q.Limits.Patience = s.Patience()
+	if wait := q.Limits.Patience + q.LastHearing(); s.Drain < wait {
+		t.Errorf("the drain is %v, and an appeal may wait for %v", s.Drain, wait)
 	}
 }
 
