@@ -541,6 +541,8 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [DISK7](DISK7-a-backup-without-room-stops-the-node.md): a backup that found no room could stop the node
 - [DISK8](DISK8-a-stop-under-load-wipes-the-store.md): a stop under load made a node give up its store
 - [DISK9](DISK9-a-damaged-text-outlives-its-erasure.md): a text with one flipped bit outlived its erasure
+- [DRAIN1](DRAIN1-a-stale-excuse-doubles-the-patience.md): a page that was briefly missing doubles the wait for an absent validator
+- [DRAIN2](DRAIN2-a-drain-shorter-than-one-appeal.md): a random scenario's drain can be shorter than one appeal's wait
 - [DUE1](DUE1-an-offered-day-voided-two-losses.md): an offered day voided two true losses
 - [DUE2](DUE2-a-partial-event-never-parted.md): after one report by the day, a second loss's money counted against the first
 - [DUE3](DUE3-offered-money-counted-twice.md): what an offered edition paid counted against two losses
