@@ -96,7 +96,7 @@ func aClerkFollowsClaimsToTheirEnd(l lab) {
 	b.visit("claims/" + second)
 	b.see("skarn-freight/pilots-strike")
 	b.tabTo("skarn-freight")
-	b.see("Paid 150,000:", "which is worth 250,000 before this policy’s limits.")
+	b.see("Paid 150,000:", "which is worth 250,000 before any deductible, share or limit.")
 	b.press("\r")
 	b.await(rows, "skarn-freight/pilots-strike Paid 150,000", "|skarn-freight/january-storm Paid 250,000")
 	b.check(l.Client.Amend(l.ctx, "skarn-freight", "skarn-freight/1", client.Amendment{Params: []byte(`{"threshold_hours":36}`)}))

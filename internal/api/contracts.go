@@ -185,6 +185,7 @@ type contractsInput struct {
 	Template string `query:"template" maxLength:"128" doc:"Only those made from this."`
 	Owner    string `query:"owner" maxLength:"128" doc:"Only those that this application made, or * for all that you may read. Without it, you get those that you made or hold."`
 	Prefix   string `query:"prefix" maxLength:"128" doc:"Of the id."`
+	Contains string `query:"contains" maxLength:"128" doc:"Only those whose id has this in it, whatever the case, spaces and punctuation. Unlike prefix, it may have to visit every id."`
 }
 
 func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.ContractList, error) {
@@ -195,10 +196,12 @@ func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.Con
 		return nil, err
 	}
 	page := &client.ContractList{Contracts: []client.Contract{}}
-	size, owner := 0, who.focus(in.Owner, "")
+	size, owner, contains := 0, who.focus(in.Owner, ""), containing(in.Contains)
 	err = s.eachContract(ctx, who, max(in.Cursor, in.Prefix), func(h *hall.Hall, id string, read func() *accounts.Contract) bool {
 		if !strings.HasPrefix(id, in.Prefix) {
 			return false
+		} else if !contains(id) {
+			return true
 		}
 		c := read()
 		if id == in.Cursor || !matches(contract.CanonicalRef(in.Template), c.Template) || !matches(owner, c.Owner) || !who.lists(c) {

@@ -55,6 +55,10 @@ func (s *server) account(ctx context.Context, _ *struct{}) (*client.Account, err
 	}
 	account := &client.Account{App: who.app, Key: showKey(who.key), Keepers: []int{}}
 	s.backend.Read(func(h *hall.Hall) {
+		if holder := record.HolderKey(who.app); holder != nil && !holdsAny(h, holder) {
+			err = refuse(http.StatusForbidden, "application", "no contract has this holder; check the token, or ask the payer which key it has named")
+			return
+		}
 		app, enrolled := h.Books().Application(who.app)
 		if !enrolled {
 			return
@@ -64,7 +68,18 @@ func (s *server) account(ctx context.Context, _ *struct{}) (*client.Account, err
 			account.Keepers = append(account.Keepers, int(v))
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
 	return account, nil
+}
+
+// holdsAny tells a holder's token from a mistyped one, since any digits make a key.
+func holdsAny(h *hall.Hall, holder []byte) bool {
+	for range h.Books().HeldBy(holder, "") {
+		return true
+	}
+	return false
 }
 
 func showKey(key record.Key) client.Key {

@@ -82,7 +82,7 @@ var rights = map[string]right{
 	"DELETE /v1/contracts/{id}/watch":       {audience: ownerAlone, scopes: "manage"},
 	"POST /v1/templates/{name}/retirement":  {audience: ownerAlone, scopes: "manage"},
 
-	"GET /v1/account":                     {audience: identified, scopes: "read"},
+	"GET /v1/account":                     {audience: applications + " holder", scopes: "read"},
 	"GET /v1/account/spending":            {audience: applications, scopes: "read"},
 	"GET /v1/keys":                        {audience: identified, scopes: "read"},
 	"GET /v1/watches":                     {audience: identified, scopes: "read"},

@@ -513,6 +513,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [DESK9](DESK9-an-askers-counts.md): an asker saw false counts
 - [DESK10](DESK10-quoted-and-unheard.md): one address was both quoted and "not heard"
 - [DESK11](DESK11-a-sign-in-gave-up.md): a sign-in gave up at the first 503
+- [DESK12](DESK12-a-lost-payout-and-false-words.md): the form lost a payout, and the desk made eight false statements
 - [DIAL1](DIAL1-snapshot-by-a-wrong-clock.md): a snapshot under a clock that was ahead dropped events and votes in silence
 - [DIAL2](DIAL2-recovery-after-a-wrong-clock.md): a clock that had been ahead barred `recover`
 - [DIAL3](DIAL3-appeals-while-the-date-is-ahead.md): no signed appeal was taken while the log's date was ahead, and windows ran out

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 func must[T any](v T, err error) T {
@@ -24,9 +25,11 @@ func TestOneTrueSentenceSaysWhy(t *testing.T) {
 		closed    = `{"closed":true,"began":"2026-03-01T00:00:00Z","hours":`
 		threshold = "answer.hours > params.threshold_hours"
 	)
+	newYear := time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
 	for _, story := range []struct {
 		template, params, test, answer, ranges, note string
 		paid                                         int64
+		edition                                      record.Edition
 		want                                         string
 	}{
 		{answer: closed + `31}`, want: "Not paid: two sites report 31 hours, and this policy pays over 48."},
@@ -34,9 +37,16 @@ func TestOneTrueSentenceSaysWhy(t *testing.T) {
 		{answer: closed + `30.75}`, ranges: `{"hours":{"min":30,"max":32}}`, want: "Not paid: two sites report what the validators read as 30 to 32 hours, and this policy pays over 48."},
 		{answer: closed + `48.25}`, ranges: `{"hours":{"min":48,"max":49}}`, paid: 1000, want: "Paid 1,000: two sites report what the validators read as 48 to 49 hours, and this policy pays over 48."},
 		{answer: `{"closed":true,"began":"2026-01-15T00:00:00Z","hours":53}`, want: "Not paid: two sites report 53 hours, and the terms in force at the time pay over 60."},
-		{answer: closed + `53}`, paid: 400, want: "Paid 400: two sites report 53 hours, which is worth 1,000 before this policy’s limits."},
+		{answer: closed + `53}`, paid: 400, want: "Paid 400: two sites report 53 hours, which is worth 1,000 before any deductible, share or limit."},
 		{answer: closed + `{"over":24}}`, want: "Unresolved: two sites report “closed: yes” and over 24 hours, which is too vague to show that this policy pays."},
-		{answer: closed + `53}`, note: "already_paid", want: "Not paid: two sites report 53 hours, but this policy has settled that incident already."},
+		{answer: closed + `53}`, note: "already_paid", want: "Not paid: two sites report 53 hours, but this policy has settled that incident already, or another that counts as the same."},
+		{answer: closed + `53}`, note: "beginning_in_doubt", want: "Unresolved: two sites report 53 hours, but the sum depends on exactly when this incident, or one close to it, began."},
+		{answer: closed + `53}`, note: "beginning_in_doubt", paid: 400, want: "Paid 400: two sites report 53 hours, but the sum depends on exactly when this incident, or one close to it, began."},
+		{answer: closed + `53}`, note: "outside_cover", edition: record.Edition{Until: newYear.AddDate(0, 3, 0).UnixMilli()},
+			want: "Not paid: two sites report 53 hours, but the incident began after this policy moved, so only a later edition can judge it."},
+		{answer: `{"closed":true,"began":"2024-03-01T00:00:00Z","hours":53}`, edition: record.Edition{Moves: 1, From: newYear.UnixMilli()},
+			want: "Not paid: two sites report “closed: yes” and 53 hours, but only an earlier edition of this policy can judge the incident. " +
+				"It began on 1 March 2024, 00:00 UTC, and edition 2 judges only incidents that began from 1 January 2026, 00:00 UTC."},
 		{answer: `{"closed":true,"began":"2024-03-01T00:00:00Z","hours":53}`, want: "Not paid: two sites report “closed: yes” and 53 hours, but the incident falls outside this policy’s period of cover. It began on 1 March 2024, 00:00 UTC, and cover runs from 1 January 2026, 00:00 UTC."},
 		{answer: `{"closed":false,"hours":0}`, want: "Not paid: two sites report “closed: no” and 0 hours, which this policy does not pay for."},
 		{answer: `{"inconclusive":"too_early"}`, want: "Too early to say: the sources had not yet reported enough to settle this."},
@@ -61,7 +71,7 @@ func TestOneTrueSentenceSaysWhy(t *testing.T) {
 		if story.test != "" {
 			source = strings.Replace(source, threshold, story.test, 1)
 		}
-		template, from := must(contract.Parse([]byte(source))), time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)
+		template, from := must(contract.Parse([]byte(source))), newYear
 		amended, first := from.AddDate(0, 1, 0), strings.Replace(story.params, ":48", ":60", 1)
 		c := must(contract.Cover{
 			{From: from, Until: amended, Terms: must(template.Bind([]byte(first)))}, {From: amended, Terms: must(template.Bind([]byte(story.params)))},
@@ -71,7 +81,7 @@ func TestOneTrueSentenceSaysWhy(t *testing.T) {
 			Proposal: &client.Proposal{Answer: []byte(story.answer), Ranges: []byte(story.ranges), Award: ruling.Award, Note: ruling.Note},
 			Evidence: []client.Evidence{{URL: "https://a.example/1"}, {URL: "https://a.example/2"}, {URL: "https://b.example/1"}},
 		}}}
-		if got := Summary(r, c, nil).Why; got != story.want {
+		if got := Summary(r, c, story.edition, nil).Why; got != story.want {
 			t.Errorf("got  %s\nwant %s", got, story.want)
 		}
 	}

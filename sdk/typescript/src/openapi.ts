@@ -3154,6 +3154,8 @@ export interface operations {
                 owner?: string;
                 /** @description Of the id. */
                 prefix?: string;
+                /** @description Only those whose id has this in it, whatever the case, spaces and punctuation. Unlike prefix, it may have to visit every id. */
+                contains?: string;
             };
             header?: never;
             path?: never;

@@ -14,21 +14,41 @@ export const session = {
 let skew = 0;
 export const now = () => Date.now() + skew;
 
-async function send(path, request = {}) {
+const deskWords = { contract: "policy", contracts: "policies", question: "claim", questions: "claims" };
+
+// inDeskWords rewords an error of the API, apart from the names and commands that it quotes.
+// The API advises a program to try another node, which is no help to a person when the whole network has halted.
+const inDeskWords = message => message.replace(/^args\./, "")
+  .replace(/"[^"]*"|`[^`]*`|tallyhall \w+|(?<![\w./-])(?:contract|question)s?\b/g, word => deskWords[word] ?? word)
+  .replace("; send the same request to another", ". The Validators page shows whether the whole network has halted");
+
+async function send(path, { signal, timeout = 20_000, ...request } = {}) {
   const response = await fetch("v1/" + path, {
-    signal: AbortSignal.timeout(20_000), ...request,
+    ...request, signal: AbortSignal.any([signal, timeout && AbortSignal.timeout(timeout)].filter(Boolean)),
     headers: { ...session.token && { Authorization: "Bearer " + session.token }, ...request.headers },
   }).catch(() => { throw new Error("This node does not answer."); });
   const off = Date.parse(response.headers.get("Date")) - Date.now(); // good to a second or so
   skew = Math.abs(off) > 3000 ? off : 0;
   if (response.ok) return response;
   const problem = await response.json().catch(() => ({ detail: "This node does not answer." }));
-  const message = (problem.errors?.[0]?.message ?? problem.detail ?? problem.title).replace(/^args\./, "");
+  const message = inDeskWords(problem.errors?.[0]?.message ?? problem.detail ?? problem.title);
   throw Object.assign(new Error(message), { status: response.status, code: problem.code });
 }
 
-// call returns a reply's JSON, or throws an error that has its status.
-export const call = async (path, request) => JSON.parse(await (await send(path, request)).text(), exactly);
+const slowAfter = 3000;
+const awaited = new Set(); // the calls that are under way, and should be quick
+export const isSlow = () => [...awaited].some(({ began }) => Date.now() - began > slowAfter);
+
+// call returns a reply's JSON, or throws an error that has its status. Only a call that is lengthy may take long without a warning.
+export async function call(path, { lengthy = false, ...request } = {}) {
+  const mine = { began: Date.now() };
+  if (!lengthy) awaited.add(mine);
+  try {
+    return JSON.parse(await (await send(path, request)).text(), exactly);
+  } finally {
+    awaited.delete(mine);
+  }
+}
 
 export const retryPause = 1000;
 const retryFor = 30_000; // and no longer, since its sender may need another node in time
@@ -48,7 +68,7 @@ export async function post(path, key, body) {
 
 // A plain link could not carry the token.
 export async function download(path, name) {
-  const href = URL.createObjectURL(await (await send(path, { signal: undefined })).blob());
+  const href = URL.createObjectURL(await (await send(path, { timeout: 0 })).blob());
   Object.assign(document.createElement("a"), { href, download: name }).click();
   URL.revokeObjectURL(href);
 }
@@ -59,18 +79,32 @@ export const part = encodeURIComponent;
 export const query = parameters => new URLSearchParams(Object.entries(parameters).filter(([, value]) => value)).toString();
 
 const loads = new Map();
-export const forgetLoads = () => loads.clear();
+let visit = new AbortController();
+
+// untilLeft aborts a call once the reader has left the page that is showing now, so that the node stops working on it.
+export const untilLeft = () => ({ signal: visit.signal });
+
+export function leavePage() {
+  visit.abort();
+  visit = new AbortController();
+  loads.clear();
+}
+
 export const failedLoad = () => [...loads.values()].find(entry => entry.error && Date.now() - entry.wanted < 5000)?.error;
 
+const shortestPause = 2000;
+
 // lazily returns what load last gave, or undefined at first, so that no page waits for a sum over a million
-// claims. The page is redrawn when it comes. The longer that a load takes, the less often it is repeated.
-export function lazily(key, load) {
-  const entry = loads.get(key) ?? loads.set(key, { due: 0 }).get(key), began = Date.now();
+// claims. The page is redrawn when it comes. A load that is slow twice running is repeated less often, to spare
+// the node. One that was slow only once, or that failed, says nothing of its cost: the node may have stalled.
+export function lazily(key, load, longestPause = 6000) {
+  const entry = loads.get(key) ?? loads.set(key, { due: 0, took: 0 }).get(key), began = Date.now();
   entry.wanted = began;
   if (began >= entry.due) {
     entry.due = Infinity;
     load().then(value => Object.assign(entry, { value, error: undefined }), error => { entry.error = error; }).then(() => {
-      entry.due = Date.now() + Math.max(2000, 5 * (Date.now() - began));
+      const took = entry.error ? 0 : Date.now() - began, pause = Math.min(5 * took, 5 * entry.took, longestPause);
+      Object.assign(entry, { took, due: Date.now() + Math.max(shortestPause, pause) });
       if (loads.get(key) === entry) dispatchEvent(new Event("loaded"));
     });
   }

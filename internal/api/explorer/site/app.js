@@ -4,7 +4,7 @@
 // It is called again every so many milliseconds, unless it will stay still. Its view may be
 // a function, which is called again when something that it asked for lazily has come.
 import { el, patch } from "./dom.js";
-import { download, failedLoad, forgetLoads, query as queryOf, session } from "./api.js";
+import { call, download, failedLoad, isSlow, leavePage, query as queryOf, session } from "./api.js";
 import { amended, button, empty, heading, link, sentence, tick } from "./parts.js";
 import { openAppeal } from "./appeal.js";
 import { openAsk } from "./ask.js";
@@ -43,6 +43,7 @@ function trouble({ status, message }) {
 
 let latest = 0; // Only the latest call of show may touch the page.
 let shown, shownPath, failure;
+let doubt; // why the page may be out of date
 let typed = {}; // the field that is being typed in, and the address that goes with it
 
 function draw() {
@@ -50,10 +51,13 @@ function draw() {
   const hadFocus = main.contains(document.activeElement);
   patch(main, el("main", typeof shown.view === "function" ? shown.view() : shown.view));
   if (hadFocus && !main.contains(document.activeElement)) main.focus({ preventScroll: true }); // Its button has gone.
-  warn((failure ?? failedLoad())?.message);
+  doubt = (failure ?? failedLoad())?.message;
+  warn();
 }
 
-function warn(why) {
+// It runs on a timer too, since a node that hangs gives no error for a long while.
+function warn() {
+  const why = doubt ?? (isSlow() && "This node is slow to answer");
   const warning = why ? `${sentence(why).replace(/\.?$/, ".")} What you see may be out of date.` : "";
   if (stale.textContent !== warning) stale.textContent = warning;
 }
@@ -88,8 +92,14 @@ const paused = () => document.hidden || main.querySelector("tbody :focus-visible
 function refresh(mine, due = Date.now()) {
   if (mine !== latest) return;
   if (!paused()) return show();
-  if (Date.now() - due >= longPause) warn("This page holds still while it is hidden, or the keyboard is in its list");
+  if (Date.now() - due >= longPause) doubt = "This page holds still while it is hidden, or the keyboard is in its list";
   setTimeout(refresh, refreshEvery, mine, due);
+}
+
+// A page that is seldom refreshed calls the node in between, so that it notices a hang as soon as any other page.
+async function pulse() {
+  if (shown?.every > refreshEvery && !shown.still && !document.hidden) await call("status").catch(() => {});
+  setTimeout(pulse, refreshEvery);
 }
 
 // The boxes follow the address at once. The page may be long in coming, and a change meanwhile starts from them.
@@ -107,7 +117,7 @@ function arrive() {
   if (section !== "search") searchForm.reset();
   main.ariaBusy = true;
   dismiss();
-  forgetLoads();
+  leavePage();
   show(true);
 }
 
@@ -159,5 +169,6 @@ searchForm.addEventListener("submit", event => {
   event.preventDefault();
   location.hash = "#/search?" + queryOf({ q: searchForm.text.value.trim() });
 });
-setInterval(tick, 500);
+setInterval(() => { tick(); warn(); }, 500);
+pulse();
 arrive();

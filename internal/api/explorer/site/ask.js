@@ -1,8 +1,9 @@
 // The form for a new claim. Its fields are the arguments of the policy's template.
 import { el, set } from "./dom.js";
 import { call, part, post, query, session, template } from "./api.js";
+import { incidentsOf } from "./cover.js";
 import { linksIn, offerLinks, onSubmit, open, safeToRepeat } from "./dialog.js";
-import { date, sentence, value, words } from "./parts.js";
+import { sentence, value, words } from "./parts.js";
 
 const form = document.querySelector("#ask form");
 const [about, editionBox, argsBox, suggestions] = ["ask-about", "ask-edition", "ask-args", "ask-policies"].map(id => document.getElementById(id));
@@ -17,6 +18,7 @@ export async function openAsk(policy = "", args = "{}") {
   form.reset();
   given = JSON.parse(args);
   form.policy.value = policy;
+  offered = undefined;
   offerEditions(policy, []);
   show(undefined);
   open(form);
@@ -32,15 +34,17 @@ function show(t) {
   offerLinks(form, t?.takes_links ?? false);
 }
 
-// Only the clerk knows when the incident began, and under the wrong edition it is denied. So none is chosen for them.
+// A claim that names an edition is asked under that one alone. One that names none goes to the newest, and the
+// network can then ask it under earlier ones too. So the form names none unless it is told to, and never the newest.
 function offerEditions(id, editions) {
   const offer = JSON.stringify([id, editions.map(e => e.edition)]);
   if (offer === offered) return;
   offered = offer;
-  const when = e => sentence([e.from && "from " + date(e.from), e.until && "before " + date(e.until)].filter(Boolean).join(", and ") || "at any time");
-  const options = editions.map(e => set(el("option", `${when(e)} (edition ${e.edition}, ${e.template})`), { value: e.edition, selected: e.edition === given["@edition"] && "" }));
-  editionBox.replaceChildren(editions.length < 2 ? "" : el("label", "When the incident began",
-    el("small", "This policy has moved, and each edition judges its own incidents."), set(el("select", el("option"), options), { name: "edition", required: "" })));
+  const options = editions.slice(0, -1).map(e =>
+    set(el("option", `Only edition ${e.edition}, for ${incidentsOf(e)}`), { value: e.edition, selected: e.edition === given["@edition"] && "" }));
+  editionBox.replaceChildren(options.length === 0 ? "" : el("label", "Edition",
+    el("small", "This policy has moved. If you are unsure, leave this as it is. If the claim then pays nothing, its page will offer the earlier editions."),
+    set(el("select", set(el("option", "Start with the newest"), { value: "" }), options), { name: "edition" })));
 }
 
 const chosenEdition = () => Number(form.elements.edition?.value) || undefined;
@@ -50,7 +54,7 @@ async function loadFields() {
   const id = form.policy.value.trim(), c = await call("contracts/" + part(id)), isCurrent = () => id === form.policy.value.trim();
   if (!isCurrent()) return false;
   offerEditions(id, c.editions?.filter(e => !e.withdrawn) ?? []);
-  const edition = chosenEdition(), name = form.elements.edition ? c.editions[edition - 1]?.template : c.template, t = name && await template(name);
+  const edition = chosenEdition(), name = edition ? c.editions[edition - 1].template : c.template, t = await template(name);
   const changed = isCurrent() && edition === chosenEdition() && t !== shown;
   if (changed) show(t);
   return changed;
@@ -98,8 +102,8 @@ onSubmit(form, async () => {
     return text ? [[arg.name, typed(arg, text)]] : [];
   }));
   const body = JSON.stringify({ args: { ...args, "@edition": chosenEdition() }, links: linksIn(form), statement: form.statement.value.trim() || undefined });
-  const { questions } = await call("search?q=" + part(form.key.value)).catch(() => ({ questions: [] })); // Searches are rationed, and must stop no claim.
-  const filedBefore = questions.some(q => q.key === form.key.value && q.app === session.app);
+  const same = query({ contract: form.policy.value.trim(), key: form.key.value, app: session.app });
+  const filedBefore = await call("questions?" + same).then(page => page.questions.length > 0, () => false); // A failure here must stop no claim.
   const { id } = await post(`contracts/${part(form.policy.value.trim())}/questions`, form.key.value, body).catch(error => {
     if (error.code === "idempotency_key_reused") error.message = "Another claim has that number already.";
     throw error;

@@ -1,7 +1,7 @@
 // The list of claims, which the API calls questions.
 import { el, set } from "./dom.js";
-import { call, lazily, query as queryOf, session } from "./api.js";
-import { amended, button, claimLink, count, empty, faint, figures, heading, input, link, masthead, moment, number, pager, policyLink, select, table, tabs } from "./parts.js";
+import { call, lazily, query as queryOf, session, untilLeft } from "./api.js";
+import { amended, button, claimLink, clock, count, empty, faint, figures, heading, input, link, masthead, moment, number, pager, policyLink, select, table, tabs } from "./parts.js";
 import { amount, finding, standingBadge } from "./standing.js";
 
 const pageSize = 25;
@@ -38,29 +38,43 @@ function filterOf(query) {
   };
 }
 
+const runsBackward = query => new Date(query.get("from") || NaN) > new Date(query.get("to") || NaN);
+
 export const exportPath = query => "questions?" + queryOf({ ...filterOf(query), format: "csv" });
 
 // fill reads on past short pages.
 export async function fill(path, filter, cursor, limit = pageSize) {
   const questions = [];
   for (let calls = 0; calls === 0 || cursor && questions.length < limit && calls < mostCalls; calls++) {
-    const page = await call(`${path}?${queryOf({ ...filter, cursor, limit: limit - questions.length })}`);
+    const page = await call(`${path}?${queryOf({ ...filter, cursor, limit: limit - questions.length })}`, untilLeft());
     questions.push(...page.questions);
     cursor = page.next;
   }
   return { questions, next: cursor };
 }
 
-// totals has a next if it has not counted them all.
-export async function totals(filter) {
-  const sum = {};
+async function addUp(filter, request) {
+  const sum = { at: Date.now() };
   for (let calls = 0; calls === 0 || sum.next && calls < mostCalls; calls++) {
-    const { next, tokens, ...some } = await call("questions/totals?" + queryOf({ ...filter, cursor: sum.next }));
+    const { next, tokens, ...some } = await call("questions/totals?" + queryOf({ ...filter, cursor: sum.next }), request);
     for (const [name, n] of Object.entries(some)) sum[name] = (sum[name] ?? 0n) + BigInt(n);
     sum.next = next;
   }
   return sum;
 }
+
+let adding = Promise.resolve(); // the last sum in the line
+
+// totals is lazy, and has a next if it has not counted them all. Totals are the dearest thing that
+// the desk asks of a node, so they go one at a time, and are abandoned when their page is left.
+export const totals = (key, filter) => lazily(key, () => {
+  const request = { ...untilLeft(), lengthy: true };
+  adding = adding.catch(() => {}).then(() => addUp(filter(), request));
+  return adding;
+}, Infinity);
+
+// The totals of a large book are seldom counted again, so old ones give their time.
+export const countedAt = sum => sum && Date.now() - sum.at > 10_000 ? `, counted at ${clock(sum.at)}` : "";
 
 export const claimTable = (questions, [lastHead, last] = ["Asked", q => faint(moment(q.asked_at))]) =>
   table(["@Claim", "Status", "#Amount", "@Policy", "Finding", lastHead],
@@ -68,7 +82,7 @@ export const claimTable = (questions, [lastHead, last] = ["Asked", q => faint(mo
 
 export async function claims(_, query) {
   const filter = filterOf(query), filtered = filterNames.filter(name => query.get(name)).length;
-  const sum = () => lazily("totals", () => totals(filter));
+  const sum = () => totals("totals", () => filter);
   sum();
   const { questions, next } = await fill("questions", filter, query.get("after"));
 
@@ -80,7 +94,8 @@ export async function claims(_, query) {
     viewTabs("claims", query),
     filters(query, filtered),
     el("div", questions.length ? claimTable(questions, query.get("by") === "ended" ? ["Ended", q => q.ended_at && faint(moment(q.ended_at))] : undefined)
-      : empty(next ? "None among the latest. There are older ones to look through." : query.size ? "No claim matches." : ownApp() ? "There are no claims yet on policies that you pay." : "There are no claims yet.")),
+      : empty(runsBackward(query) ? "These dates run backward, since From is after To. Swap them to see the claims in between."
+        : next ? "None among the latest. There are older ones to look through." : query.size ? "No claim matches." : ownApp() ? "There are no claims yet on policies that you pay." : "There are no claims yet.")),
     pager("claims", query, next),
   ] };
 }
@@ -88,7 +103,7 @@ export async function claims(_, query) {
 function totalFigures(t) {
   const show = n => t ? number(n(t)) + (t.next ? "+" : "") : "…";
   return figures(
-    ["Claims", show(t => t.count), t ? `${number(t.final)} final` : "counting"],
+    ["Claims", show(t => t.count), t ? `${number(t.final)} final${countedAt(t)}` : "counting"],
     ["Paid", show(t => t.paid), t ? "on final claims" : "counting"],
     ["Open", show(t => t.pending + t.accepted), t ? `${number(t.disputed)} under appeal, ${number(t.parked)} parked` : "counting"],
     ["No answer", show(t => t.undetermined), "for a person to decide"]);

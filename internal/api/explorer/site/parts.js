@@ -16,7 +16,7 @@ export const clock = format({ ...clockParts, second: "2-digit" });
 
 function timeLeft(until) {
   const s = Math.ceil((Date.parse(until) - now()) / 1000), whole = (unit, of = Infinity) => Math.floor(s / unit) % of;
-  if (s <= 0) return "closing";
+  if (s <= 0) return "a moment";
   if (s >= 86400) return `${whole(86400)} d ${whole(3600, 24)} h`;
   return s >= 3600 ? `${whole(3600)} h ${whole(60, 60)} min` : s >= 60 ? `${whole(60)} min ${s % 60} s` : `${s} s`;
 }

@@ -1,9 +1,9 @@
 // Policies, which the API calls contracts, and their watches.
 import { el } from "./dom.js";
-import { call, lazily, part, query as queryOf, session, template } from "./api.js";
-import { fill, ownApp, totals, viewFilter, viewTabs } from "./claims.js";
-import { history, lastMoment, period, start } from "./cover.js";
-import { badge, button, card, claimLink, count, date, day, empty, faint, fields, figures, gist, heading, input, link, masthead, moment, notice, number, pager, party, policyLink, select, table, tabs, value } from "./parts.js";
+import { call, part, query as queryOf, session, template, untilLeft } from "./api.js";
+import { countedAt, fill, ownApp, totals, viewFilter, viewTabs } from "./claims.js";
+import { booked, history, inForce, lastMoment, period, proposal, start } from "./cover.js";
+import { badge, button, card, claimLink, count, date, day, empty, faint, fields, figures, gist, heading, input, link, masthead, moment, notice, number, pager, party, policyLink, select, table, tabs } from "./parts.js";
 import { amount, finding, standingBadge } from "./standing.js";
 
 const pageSize = 25;
@@ -14,18 +14,12 @@ const tidy = duration => duration.replace(/(?<=[hm])0[ms]/g, "").replace(/^(\d+)
 // The limit, a cancellation and a move all bear on the cover that is left, so a template's own figure gives way to the API's.
 const stateOf = c => ({ ...c.state, ...c.cover_left !== undefined && { cover_left: c.cover_left } });
 
-// find takes the ids that begin with the text, which is quick among a million. Only if none does, it looks inside them.
-async function find(query) {
-  const [text, kind, cursor] = [query.get("q")?.trim(), query.get("template"), query.get("after")];
-  const page = await call("contracts?" + queryOf({ prefix: text, template: kind, owner: query.get("payer") === "all" && "*", cursor, limit: pageSize }));
-  if (page.contracts.length || !text || cursor) return page;
-  const { contracts: ids, more } = await call("search?q=" + part(text));
-  const contracts = await Promise.all(ids.map(id => call("contracts/" + part(id))));
-  return { contracts: contracts.filter(c => !kind || c.template === kind), more };
-}
+const find = query => call("contracts?" + queryOf({
+  contains: query.get("q")?.trim(), template: query.get("template"), owner: query.get("payer") === "all" && "*", cursor: query.get("after"), limit: pageSize,
+}), untilLeft());
 
 export async function policies(_, query) {
-  const [{ contracts, next, more }, { templates }] = await Promise.all([find(query), call("templates?limit=1000")]);
+  const [{ contracts, next }, { templates }] = await Promise.all([find(query), call("templates?limit=1000")]);
   return { title: "Policies", every: 10_000, view: [
     heading(!session.token && "Only the public ones, until you sign in", "Policies"),
     el("div.filters", el("form",
@@ -39,7 +33,6 @@ export async function policies(_, query) {
       : query.size ? empty("No policy matches.")
       : ownApp() ? empty("You pay none. ", link("policies?payer=all", "See all that you may read"), ", or make one with ", el("code", "tallyhall contract create"), ".")
       : empty("There are none that you may read.")),
-    more && el("p.faint", "There are more. Type more of the id."),
     pager("policies", query, next),
   ] };
 }
@@ -50,19 +43,20 @@ export async function policy(id, query) {
     call(path), call(path + "/rights"), call(path + "/history"), fill("questions", { contract: id, ...viewFilter(query) }, query.get("after"), 10)]);
   const { about } = await template(c.template), end = lastMoment(c.cover.until);
   return { title: c.id, view: () => {
-    const sum = lazily("totals", () => totals({ contract: id })), show = n => sum ? number(n(sum)) : "…";
+    const sum = totals("totals", () => ({ contract: id })), show = n => sum ? number(n(sum)) + (sum.next ? "+" : "") : "…";
     return [
       masthead(heading(link("policies", "Policies"), [el("bdi", c.id), " ", status(c)]), rights.may_ask && button("button.primary", "ask", "New claim", { policy: id })),
       el("p.question", about),
       el("div", c.quarantined && notice("bad", "The validators have quarantined this policy. They hold its claims, and take no new ones.")),
       el("div", c.needs_move && notice("bad", `Its cover goes on, but its claims get no answer: ${c.needs_move}`)),
       el("div", c.proposed?.holder && notice("bad", `A new key for the holder, ${c.proposed.holder}, waits for the claimant's consent.`)),
-      el("div", c.proposed?.move.template && notice("bad", `A move to ${c.proposed.move.template}${c.proposed.move.params ? `, with ${value(c.proposed.move.params)},` : ""} waits for the claimant's consent.`)),
+      el("div", c.proposed?.move.template && notice("bad", proposal(c.proposed.move))),
+      el("div", booked(revisions).map(text => notice("calm", text))),
       el("div", c.lapses?.map(gap => notice("warn", `There is no cover from ${period(gap, moment)}.`))),
       figures(
-        ["Paid", show(t => t.paid), "in all its periods"], ["Claims", show(t => t.count), `${show(t => t.pending + t.accepted)} open`],
+        ["Paid", show(t => t.paid), "in all its periods"], ["Claims", show(t => t.count), `${show(t => t.pending + t.accepted)} open${countedAt(sum)}`],
         ["Cover from", start(c.covers_from ?? c.cover.from), c.cover.waiting && `after waiting ${tidy(c.cover.waiting)} from ${start(c.cover.from)}`],
-        ["Cover until", end ? day(end) : "No end", `${end ? `through ${date(end)}; ` : ""}version ${c.version}`]),
+        ["Cover until", end ? day(end) : "No end", `${end ? `through ${date(end)}; ` : ""}version ${inForce(revisions).version}`]),
       card("Claims", viewTabs(route, query),
         el("div", questions.length ? table(["@Claim", "Status", "#Amount", "Finding", "Asked"], questions.map(q =>
           [claimLink(q), standingBadge(q), amount(q), finding(q), faint(moment(q.asked_at))])) : empty("There are none.")),

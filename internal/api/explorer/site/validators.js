@@ -29,6 +29,7 @@ export async function validators(_, query) {
     figures(
       ["Serving", all.filter(v => standing(v) === "serving").length, `of ${all.length}`],
       those("Absent", isMissing, "not heard on the log"),
+      those("Troubled", v => standing(v) === "troubled", "report a fault of their own"),
       those("Benched", v => v.benched, "drawn last, for a poor record"),
       those("Misconduct", v => v.false_shares, "proved by their own signatures")),
     tabs("validators", query, { "": "All", troubled: "In trouble" }),
