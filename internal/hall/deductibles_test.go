@@ -134,7 +134,7 @@ func TestCoverLeftFollowsAnAmendment(t *testing.T) {
 	for _, c := range []struct{ cover, left int64 }{{6000, 1000}, {1000, 0}, {90000, 85000}} {
 		l.must("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":%d}}`, c.cover))
 		policy := l.hall.Books().Contract("p")
-		left, _ := policy.CoverLeft(len(policy.History) - 1)
+		left, _ := l.hall.Books().CoverLeft(policy, len(policy.History)-1)
 		state := string(l.hall.Books().ShownState(policy, len(policy.History)-1))
 		if left != c.left || !strings.Contains(state, fmt.Sprintf(`"cover_left":%d,"paid_so_far":5000`, c.left)) {
 			t.Errorf("of %d, %d is said to be left, and the state is %s", c.cover, left, state)
@@ -148,7 +148,7 @@ func TestNoCoverIsLeftAfterASolePayment(t *testing.T) {
 	l.must("payer", record.Publish, "", ledgerPaysOnce)
 	l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":5000}`)
 	for _, want := range []int64{5000, 0} {
-		if left, _ := l.hall.Books().ShownCoverLeft(l.hall.Books().Contract("p"), 0); left != want {
+		if left, _ := l.hall.Books().CoverLeft(l.hall.Books().Contract("p"), 0); left != want {
 			t.Errorf("%d is said to be left, and not %d", left, want)
 		}
 		l.claim("p", ledgerLasted(-ledgerDay, 53))
@@ -175,14 +175,13 @@ func TestVerifyWorksOutWhatWasPaid(t *testing.T) {
 	}
 }
 
-// A limit of 10,000 is lowered to 5,000. In order, the later closure gets only what the earlier has left of that. Claimed first it
-// must get 4,000, since the earlier may never be claimed. The earlier must too, or the amendment would have reached backward.
+// A limit of 10,000 is lowered to 5,000. The two earlier closures are owed 8,000 in any order, and leave the later ones nothing.
 func TestALoweredLimitTakesNothingFromAnEarlierIncident(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		days []time.Duration
 		paid []int64
-	}{{[]time.Duration{1, 20, 5, 25}, []int64{4000, 1000, 4000, 0}}, {[]time.Duration{20, 1, 25, 5}, []int64{4000, 4000, 0, 2000}}} {
+	}{{[]time.Duration{1, 20, 5, 25}, []int64{4000, 1000, 3000, 0}}, {[]time.Duration{20, 1, 25, 5}, []int64{4000, 1000, 0, 3000}}} {
 		l := newLedgerHall(t, 4)
 		l.must("payer", record.Publish, "", ledgerByIncident)
 		l.create("tiered", "p", `{"threshold":48,"payout":1000,"cover":10000}`)
@@ -207,8 +206,8 @@ func TestLaterTermsThatFillTheStateVoidNoEarlierClaim(t *testing.T) {
 	l.must("payer", record.Amend, "p", fmt.Sprintf(`{"params":{"cover":1,"payout":%d}}`, int64(1e15)))
 	l.skipTo(40 * ledgerDay)
 	l.claim("p", ledgerLasted(20*ledgerDay, 53))
-	for _, day := range []time.Duration{1, 5} {
-		if q := l.claim("p", ledgerLasted(day*ledgerDay, 200)); q.Paid != 4000 {
+	for i, day := range []time.Duration{1, 5} { // The 1 that was paid counts toward the first, which leaves nothing of that limit.
+		if q := l.claim("p", ledgerLasted(day*ledgerDay, 200)); l.paidOn("p") != 4000*int64(i+1) {
 			t.Errorf("the closure of day %d is %s", day, ledgerTell(q))
 		}
 	}
@@ -218,4 +217,24 @@ func TestLaterTermsThatFillTheStateVoidNoEarlierClaim(t *testing.T) {
 func costlyAward(template string) string {
 	list := "[" + strings.Repeat("1,", 14) + "1]"
 	return strings.Replace(template, "params.payout : 0", "params.payout : false && "+list+".all(a, "+list+".all(b, a > 0)) ? 1 : 0", 1)
+}
+
+// These are the losses of rule 5 in docs/POLICIES.md.
+func TestTheKeyDeductibleIsTakenOffInAnyOrder(t *testing.T) {
+	t.Parallel()
+	for deductible, want := range map[string][3]int64{"1000": {0, 4600, 5400}, "{amount: 1000, share: 80}": {0, 3680, 6320}} {
+		for _, order := range [][3]int{{0, 1, 2}, {1, 0, 2}} {
+			r := removal{newLedgerHall(t, 4)}
+			r.publish(1, "answer.hours > 48.0 ? params.payout : 0'", "int(answer.hours)'\ndeductible: "+deductible)
+			r.create("strike", "p", `{"feed":"old","payout":1,"cover":10000}`)
+			r.skipTo(40 * ledgerDay)
+			var owed int64
+			for n, i := range order {
+				r.claim("p", fmt.Sprintf(`{"began":%s,"hours":%d}`, insuredAt(time.Duration(1+10*i)*ledgerDay), []int{600, 5000, 8000}[i]))
+				if owed += want[i]; n > 0 && r.paidOn("p") != owed {
+					t.Errorf("with %s, claims %v were paid %d, want %d", deductible, order[:n+1], r.paidOn("p"), owed)
+				}
+			}
+		}
+	}
 }

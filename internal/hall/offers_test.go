@@ -23,13 +23,13 @@ func strikeWorth(hour time.Duration, thousands int) string {
 	return fmt.Sprintf(`{"began":%s,"hours":%d}`, insuredAt(hour*time.Hour), 60*thousands)
 }
 
-func TestAnOfferThatANewAnchorLeavesOutTakesItsMoneyAlong(t *testing.T) {
+func TestAnOfferBetweenTwoLossesJoinsNeither(t *testing.T) {
 	r := newScaled(t, "")
 	r.must("payer", record.Move, "p", `{"params":{"feed":"new"}}`)
 	r.try(2, strikeWorth(150, 1))
 	r.try(2, strikeWorth(100, 5))
 	r.try(1, strikeWorth(200, 2))
-	r.wantInAll(6000)
+	r.wantInAll(7000)
 	for _, edition := range []int{2, 1, 2} {
 		r.try(edition, strikeWorth(100, 5))
 		r.try(edition, strikeWorth(150, 1))
@@ -38,14 +38,14 @@ func TestAnOfferThatANewAnchorLeavesOutTakesItsMoneyAlong(t *testing.T) {
 	}
 }
 
-// The offer at hour 71 may be invented, so under the old edition it cannot make the two strikes one.
-func TestAnOfferKeepsTheGiveAtTheEdgeOfTheHours(t *testing.T) {
+// The offer at hour 71 may be invented, so it cannot make the two strikes one.
+func TestAnOfferAtTheEdgeOfTheHoursJoinsNoLosses(t *testing.T) {
 	r := newScaled(t, "")
 	r.try(1, strikeWorth(100, 1))
 	r.must("payer", record.Move, "p", `{"params":{"feed":"new"}}`)
 	r.try(2, strikeWorth(171, 5))
 	r.try(2, strikeWorth(173, 5))
-	r.wantInAll(5000)
+	r.wantInAll(6000)
 	r.try(1, strikeWorth(173, 5))
 	r.wantInAll(6000)
 }
@@ -148,9 +148,7 @@ func newOfferedDeductible(t *testing.T) removal {
 		"paid > 0 ? state.claims + 1 : state.claims", "state.claims + award")
 	r.must("payer", record.Renew, "p", `{"ends":"+300d"}`)
 	r.skipTo(50 * ledgerDay)
-	for _, app := range []string{"payer", "claimant"} {
-		r.must(app, record.Move, "p", `{"params":{"feed":"new"},"propose":true}`)
-	}
+	r.must("payer", record.Move, "p", `{"params":{"feed":"new"}}`)
 	return r
 }
 
@@ -162,11 +160,11 @@ func TestARenewalsDeductibleCountsOnlyTheOfferThatStaysInIt(t *testing.T) {
 	r.wantInAll(17000)
 }
 
-func TestARenewalGetsItsDeductibleBackAfterAnOffer(t *testing.T) {
+func TestALaterPartBearsARenewalsDeductibleAfterAnOffer(t *testing.T) {
 	r := newOfferedDeductible(t)
 	r.try(2, strikeWorth(741, 10))
 	r.tryEach(strikeWorth(740, 10), strikeWorth(720, 10), strikeWorth(740, 10), strikeWorth(1000, 10))
-	r.wantInAll(14000)
+	r.wantInAll(17000)
 }
 
 func TestAKeepCutsNoDayOfAPolicyWithNoClaimant(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -14,12 +13,12 @@ func lastedFromDay(moment time.Duration, hours int) string {
 	return fmt.Sprintf(`{"began":%q,"hours":%d}`, founded.Add(moment).Format(time.DateOnly), hours)
 }
 
-// A closure is known only by the day of an amendment. A later part of it says nothing of which terms it began under.
+// A closure is known only by the day of an amendment. A later part of it says nothing of which terms it began under, but has its own if those pay more.
 func TestALaterPartGetsTheLeastOfTheTermsThatItsIncidentMayHave(t *testing.T) {
 	t.Parallel()
 	const amended = 2*ledgerDay + time.Hour
 	for params, want := range map[string]int64{
-		`{"payout":9000}`: 4000, `{"payout":500}`: 2000,
+		`{"payout":9000}`: 36000, `{"payout":500}`: 2000,
 		`{"threshold":55}`: 2000, `{"threshold":30}`: 4000, // Under these the first part has the same award.
 	} {
 		l := newLedgerHall(t, 4)
@@ -47,7 +46,7 @@ func TestALimitThatIsPutBackWithinASpanLeavesOnlyWhatItHasLeft(t *testing.T) {
 	l.skipTo(20 * ledgerDay)
 	l.claim("p", ledgerLasted(raised+time.Minute, 60))
 	l.pages["by-day"] = lastedFromDay(raised, 60)
-	if q := l.await(l.ask("p", "by-day"), time.Minute); q.Reason != certificate.InDoubt || l.paidOn("p") != 1000 {
+	if q := l.await(l.ask("p", "by-day"), time.Minute); !isInDoubt(q) || l.paidOn("p") != 1000 {
 		t.Errorf("it has had %d, and the claim by the day is %s", l.paidOn("p"), ledgerTell(q))
 	}
 }
