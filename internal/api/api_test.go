@@ -150,7 +150,7 @@ func testANodeOfAHaltedLogServesOnlyWhatHasEnded(t *testing.T) {
 	n.expect(1, "GET /v1/questions/"+ended, "", 200, `"proof"`)
 	n.expect(1, "GET /v1/questions/"+ended+"/record", "", 200, ended)
 	n.expect(1, "GET /v1/questions/"+ended+"/export", "", 200, "port_closure")
-	n.expect(1, "GET /v1/status", "", 200, `"max_rounds":36`)
+	n.expect(1, "GET /v1/status", "", 200, `"max_rounds":39`)
 	for _, path := range []string{"questions/" + open, "questions/" + client.QuestionID("acme", "never"), "contracts/kessa", "contracts/none", "templates/none"} {
 		n.expect(1, "GET /v1/"+path, "", 503, "another")
 	}
