@@ -215,6 +215,14 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [E94](E94-a-correction-within-the-tolerance.md): a correction across the threshold, but within the tolerance, was paid over
 - [E86](E86-settle-reads-a-bound-at-one-end.md): settle reads a bound at the end that may pay the most
 - [E41](E41-one-sites-text.md): one site's text kept a corrected payout through both appeals, or voided a clear claim
+- [VAGUE1](VAGUE1-a-vague-figure-takes-another-date.md): a vague figure is paid under the date of another event
+- [VAGUE3](VAGUE3-an-undated-report-is-denied.md): an undated report is denied under the date of an older event
+- [VAGUE4](VAGUE4-a-retrospective-supersedes.md): an article that recalls 2019 gets a well-dated claim denied
+- [VAGUE5](VAGUE5-an-old-link-voids-a-week.md): a link from last year voids a claim that is dated by its week
+- [VAGUE6](VAGUE6-a-cancellation-supersedes-a-launch.md): a later launch that is called off closes a market on No
+- [VAGUE7](VAGUE7-never-before-against-the-sites.md): an undated follow-up pays a market on an event from before its opening
+- [VAGUE8](VAGUE8-a-change-with-no-offset-is-lost.md): a change that states no offset is lost
+- [VAGUE9](VAGUE9-a-plain-day-hides-a-closer-date.md): a follow-up that gives a plain day hides a closer date
 
 ## The log and the disk
 
@@ -651,6 +659,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [LIFE5](LIFE5-a-watch-after-a-chain-of-losses.md): a watch can miss a sum after a chain of losses across a renewal
 - [LIFE6](LIFE6-a-memo-skips-a-payments-update.md): validators could differ on a policy's state, by what each had settled before
 - [LIFE7](LIFE7-repeated-claims-add-to-a-watch.md): repeated claims on a chain of losses can add to what a watch was paid
+- [LIFE8](LIFE8-a-vague-loss-hides-a-lesser-one.md): a vaguely dated loss hides a lesser one from a watch
 - [LOG1](LOG1-a-422-is-not-for-good.md): a claim gets 422, and is paid all the same
 - [LOG2](LOG2-a-wait-outlasts-its-timeout.md): a wait got its 503 eight seconds after its timeout
 - [LOG3](LOG3-windows-run-while-all-replay.md): appeal windows ran out while every node was replaying
