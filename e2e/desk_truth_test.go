@@ -81,9 +81,8 @@ func aLossFromBeforeAMoveIsPaid(l lab) {
 	b.tabTo("New claim")
 	b.press("\rCLM-1")
 	b.see("Start with the newest")
-	b.press("\tOnly")
 	b.await(`document.querySelector("[name='args.incident']")?.name`, "args.incident")
-	b.press("\tgale\r")
+	b.press("\tOnly\tgale\r") // The other edition's template comes meanwhile, and must not wipe what is typed.
 	b.see("Paid 250,000")
 
 	claimant, err := client.New(client.Config{Nodes: l.Cluster.URLs(), Token: token})

@@ -27,11 +27,14 @@ export async function openAsk(policy = "", args = "{}") {
   await loadFields().catch(() => {}); // It is tried again when the form is sent.
 }
 
+// show reports whether the fields have changed. If another edition has the same ones they stay, with what is being typed in them.
 function show(t) {
+  const changed = JSON.stringify(t?.args) !== JSON.stringify(shown?.args);
   shown = t;
   about.replaceChildren(el("span", t?.about));
-  argsBox.replaceChildren(...(t?.args ?? []).map(arg => field(arg, given[arg.name])));
+  if (changed) argsBox.replaceChildren(...(t?.args ?? []).map(arg => field(arg, given[arg.name])));
   offerLinks(form, t?.takes_links ?? false);
+  return changed;
 }
 
 // A claim that names an edition is asked under that one alone. One that names none goes to the newest, and the
@@ -55,9 +58,7 @@ async function loadFields() {
   if (!isCurrent()) return false;
   offerEditions(id, c.editions?.filter(e => !e.withdrawn) ?? []);
   const edition = chosenEdition(), name = edition ? c.editions[edition - 1].template : c.template, t = await template(name);
-  const changed = isCurrent() && edition === chosenEdition() && t !== shown;
-  if (changed) show(t);
-  return changed;
+  return isCurrent() && edition === chosenEdition() && t !== shown && show(t);
 }
 
 editionBox.addEventListener("change", () => loadFields().catch(() => {}));
