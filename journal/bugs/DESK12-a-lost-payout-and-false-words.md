@@ -22,6 +22,8 @@ A countdown ends at "a moment", where a phone showed "Closes in closing". A clai
 **The sentence of why** was also held against the ledger's rules. It had no words for `beginning_in_doubt`, and blamed the policy's limits instead.
 It did the same for a deductible. And `already_paid` may be owing to another loss within the hours, so it no longer says only "that incident".
 
+**What failed.** The first version of the form rebuilt its fields when an edition was chosen, and so wiped what was typed meanwhile. Fields that are the same now stay.
+
 **Options that were dropped.**
 
 - The form could send the newest edition's number only when the network would not ask again. That copies the books' rule into the page, and naming the newest never gains anything.
