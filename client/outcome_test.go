@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -43,6 +44,15 @@ func (e ending) result() *record.Result {
 	return &record.Result{
 		Question: record.QuestionFor("acme", e.name), Asked: record.Submission{App: "acme", Key: e.name},
 		Final: e.answer != "", Answer: []byte(e.answer), Award: e.award, Paid: e.paid, Note: e.note,
+	}
+}
+
+// Under rules 4, a day that lay across a raise of the limit from 40 was paid 40 of its award of 100, and sealed with no note.
+func TestAnOldResultThatWasPaidShortForItsDateIsUnresolved(t *testing.T) {
+	known.Bug(t, "OUTCOME1", "it is awarded")
+	const byDay = `{"began":{"at_least":"2026-01-14T10:00:00Z","at_most":"2026-01-16T11:59:59Z"},"hours":53}`
+	if q := client.Sealed(ending{name: "paid-short", answer: byDay, award: 100, paid: 40}.result()); q.Outcome != client.OutcomeUnresolved {
+		t.Errorf("it is %s", q.Outcome)
 	}
 }
 

@@ -183,17 +183,35 @@ func (b *Books) loadFinding(w *watch, was *stream.Watch) {
 	b.keepSubject(u)
 }
 
-func (b *Books) loadSweep(was *stream.Sweep) error {
-	c := b.Contract(was.Contract)
+// topicOfSweep names an old sweep's subject as these rules do. If every policy has left it, the sweep gets a topic of its own.
+func (b *Books) topicOfSweep(was *stream.Sweep) (string, error) {
+	if was.Stayed == "" && len(was.Left) > 0 {
+		digest := record.Hash("topic that was left", []byte(was.App), []byte(was.Key))
+		return string(digest[:16]), nil
+	}
+	c := b.Contract(cmp.Or(was.Stayed, was.Contract))
 	template := b.Template(c.Template)
 	terms, err := template.parsed.Rebind(c.Params(len(c.History) - 1))
+	if err != nil {
+		return "", err
+	}
+	return topicOf(c.Owner, template, terms), nil
+}
+
+func (b *Books) loadSweep(was *stream.Sweep) error {
+	topic, err := b.topicOfSweep(was)
 	if err != nil {
 		return err
 	}
 	b.put(sweepSection.key(was.App, was.Key), Sweep{
-		Submission: was.Submission, Contract: c.ID, Topic: topicOf(c.Owner, template, terms),
-		Cursor: was.Cursor, Asked: was.Asked, Skipped: was.Skipped, Done: was.Done,
+		Submission: was.Submission, Contract: was.Contract, Topic: topic,
+		Cursor: was.Cursor, Asked: was.Asked, Skipped: was.Skipped, Done: was.Done, Height: was.Height,
 	})
+	for _, left := range was.Left {
+		if key := append(topicSection.key(topic), left.Contract...); b.host.Shelf.Get(key) == nil {
+			b.put(key, departure{Height: left.Height, Moves: left.Moves})
+		}
+	}
 	if !was.Done {
 		b.Accounts[was.App].Sweeps++
 		b.schedule(b.Now.Unix, askAllChore, was.App+"\x00"+was.Key)

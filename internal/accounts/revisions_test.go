@@ -2,6 +2,7 @@ package accounts_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
 var closureByDays = "version: 2\n" + strings.NewReplacer(
@@ -195,5 +197,32 @@ func TestASweepAsksAPolicyThatMovesWhileItRuns(t *testing.T) {
 	s.pass(time.Second)
 	if asked := s.drain(); len(asked) != 1 {
 		t.Errorf("a later sweep asked %d", len(asked))
+	}
+}
+
+// The sweep named p, which moved away before its turn, and then came the upgrade. r has always had the subject that p moved to.
+func TestACarriedSweepAsksThePoliciesThatLeftItsSubject(t *testing.T) {
+	for stayed, want := range map[string][]string{"": {"p"}, "q": {"p", "q"}} {
+		s := newStage(t)
+		s.create("p", "")
+		s.create("r", `"params":{"place":"orvik"}`)
+		if stayed != "" {
+			s.create(stayed, "")
+		}
+		s.want(taken, s.request("insurer", record.Move, "p", `{"params":{"place":"orvik"}}`))
+		err := s.books.Load(&stream.Sweep{
+			Submission: record.Submission{App: "insurer", Key: "storm", Args: []byte("{}")}, Contract: "p", Height: 1,
+			Left: []stream.Departure{{Contract: "p", Height: 1}}, Stayed: stayed,
+		})
+		s.pass(time.Second)
+		var asked []string
+		for _, ask := range s.drain() {
+			if ask.Edition.Moves == 0 {
+				asked = append(asked, ask.Contract)
+			}
+		}
+		if err != nil || !slices.Equal(asked, want) {
+			t.Errorf("under their first editions it asked %v, and not %v: %v", asked, want, err)
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 )
 
@@ -196,6 +197,19 @@ func TestTheEarthquakeExamplePaysOnlyOnReviewedFigures(t *testing.T) {
 		if got := outcomeOnFeed(examples.Source("earthquake_cover"), params, `{"features":[`+strings.Join(c.shocks, ",")+`]}`); got != c.want {
 			t.Errorf("%s: got %s, want %s", name, got, c.want)
 		}
+	}
+}
+
+// The reviewed shock is owed whatever becomes of the other, and a later claim could bring the difference.
+func TestAShockThatAwaitsReviewDelaysNoOtherThatIsOwed(t *testing.T) {
+	known.Bug(t, "QUAKE1", "got "+silent)
+	const (
+		params = `{"feed":"http://agency.example/week.json","tiers":[{"magnitude":6,"payout":5000},{"magnitude":7,"payout":20000}]}`
+		shock  = `{"properties":{"time":%d,"mag":%v,"status":%q},"geometry":{"coordinates":[10,10,0]}}`
+	)
+	feed := fmt.Sprintf(`{"features":[`+shock+`,`+shock+`]}`, 1798761600000, 6.6, "reviewed", 1798765200000, 6.7, "automatic")
+	if got := outcomeOnFeed(examples.Source("earthquake_cover"), params, feed); got != "5000" {
+		t.Errorf("got %s, want 5000", got)
 	}
 }
 

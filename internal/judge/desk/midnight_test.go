@@ -26,7 +26,8 @@ func TestAPageThatStampsMidnightPaysOnlyIfBothItsMeaningsAreCovered(t *testing.T
 		if answer.String() != `{"held":`+want+`,"score":80}` {
 			t.Errorf("as a %s it is %s", kind, answer)
 		}
-		for days, award := range map[[2]int]int64{{1, 17}: 0, {17, 30}: 0, {16, 19}: 400} {
+		untilThe18th := map[string]int64{"date": 400, "time": 0}[kind] // A time's day is read in every zone, so it may end on the 18th.
+		for days, award := range map[[2]int]int64{{1, 17}: 0, {17, 30}: 0, {16, 18}: untilThe18th, {16, 19}: 400} {
 			cover := contract.Cover{{From: december(days[0]), Until: december(days[1]), Terms: must(template.Bind([]byte(params)))}}
 			if got := must(must(cover.Ask([]byte(`{"inspection":"i"}`), december(20))).Award(answer)); got != award {
 				t.Errorf("as a %s, under cover for the days %v, it is awarded %d", kind, days, got)

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 const (
@@ -524,6 +526,20 @@ func TestAnIndexsDatesShowNoSilence(t *testing.T) {
 			s.expect(hearing{}, c.want)
 		})
 	}
+}
+
+func TestALargeIndexWithNoReportIsSilent(t *testing.T) {
+	known.Bug(t, "SITEMAP1", waits)
+	s := newSeat(t, byFeeds)
+	for _, site := range twoPapers {
+		var parts []string
+		for n := range 13 {
+			parts = append(parts, fmt.Sprintf("/part%d 2019-01-01", n))
+			s.serve(fmt.Sprint(site, "/part", n), urlset("/news/the-old-budget 2019-01-01"))
+		}
+		s.serve(site+"/feed", sitemapIndex(parts...))
+	}
+	s.expect(hearing{}, nothing)
 }
 
 func TestANamelessReportAmongNamedArticlesIsNotTakenForSilence(t *testing.T) {

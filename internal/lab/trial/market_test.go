@@ -8,6 +8,7 @@ import (
 	"testing"
 	"testing/fstest"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/lab/saved"
 	"github.com/tallyhall/tallyhall/internal/model"
 )
@@ -16,7 +17,7 @@ import (
 type story struct {
 	published, text string
 	when            string // as JSON
-	site            string // "" for all three
+	site            string // "" for all
 }
 
 // heedless reports what each page states, whatever period it is asked about.
@@ -31,10 +32,10 @@ func (h heedless) Complete(_ context.Context, r model.Request) (model.Reply, err
 	return model.Reply{Text: `{"answer": "not_reported", "quote": ""}`}, nil
 }
 
-// newsOf returns three sites, whose feeds reach back, with some stories in the order of their publication.
+// newsOf returns five sites, whose feeds reach back, with some stories in the order of their publication. A market names the first three.
 func newsOf(stories []story) fstest.MapFS {
 	pages := fstest.MapFS{}
-	for _, site := range []string{"a", "b", "c"} {
+	for _, site := range []string{"a", "b", "c", "d", "e"} {
 		const entry = `<entry><title>%s</title><link href="http://%s.example/news/%s"/><published>%s</published></entry>`
 		feed := fmt.Sprintf(entry, "A new editor", site, "editor", "2020-03-01T09:00:00Z")
 		for i, s := range stories {
@@ -109,6 +110,23 @@ func TestAMarketIsDecidedByWhatHappensInItsPeriod(t *testing.T) {
 		if r := tryJune(t, cmp.Or(c.asked, after), c.params, c.stories); string(r.Result.Outcome) != c.want || r.Outcome == Split {
 			t.Errorf("%s: want %s, and got:\n%s", name, c.want, told(r))
 		}
+	}
+}
+
+// The two times are an hour apart, so they are of one launch. One site that gave both would leave the market open.
+func TestAMinorityThatDatesALaunchInsideItsPeriodClosesNoMarket(t *testing.T) {
+	known.Bug(t, "PERIOD1", "it closed on Yes")
+	var stories []story
+	var feeds []string
+	for _, site := range []string{"a", "b", "c", "d", "e"} {
+		s := story{site: site, published: "2025-07-01T19:00:00Z", text: "Norland launched a rocket at 00:40 on 1 July.", when: `"2025-07-01T00:40-04:00"`}
+		if site <= "b" {
+			s.text, s.when = "Norland launched a rocket at 23:40 on 30 June.", `"2025-06-30T23:40-04:00"`
+		}
+		stories, feeds = append(stories, s), append(feeds, "http://"+site+".example/feed.xml")
+	}
+	if r := tryJune(t, "2025-07-10", "feeds: ["+strings.Join(feeds, ", ")+"]", stories); r.Result.Outcome == "awarded" {
+		t.Errorf("three sites of five date it after the close, and it closed on Yes:\n%s", told(r))
 	}
 }
 

@@ -315,8 +315,30 @@ func (s *streaming) giveSweep(_, value []byte) {
 		Contract, Topic, Cursor string
 		Asked, Skipped          int
 		Done                    bool
-		Height                  skipped `since:"6"`
+		Height                  uint64 `since:"6"`
 	}](s, value)
 	asked := record.Submission{App: w.App, Key: w.Key, Args: w.Args, Metadata: w.Metadata, Links: w.Links, Text: w.Text}
-	s.give(&stream.Sweep{Submission: asked, Contract: w.Contract, Cursor: w.Cursor, Asked: w.Asked, Skipped: w.Skipped, Done: w.Done})
+	sweep := &stream.Sweep{Submission: asked, Contract: w.Contract, Cursor: w.Cursor, Asked: w.Asked, Skipped: w.Skipped, Done: w.Done, Height: w.Height}
+	if s.format >= Format6 && !w.Done {
+		s.findDepartures(sweep, w.Topic)
+	}
+	s.give(sweep)
+}
+
+// findDepartures reads the rows of a topic. A policy that is on it has the row 1, and one that left during a sweep has a note of when.
+func (s *streaming) findDepartures(sweep *stream.Sweep, topic string) {
+	s.scan("at"+topic+"\x00", func(id, row []byte) {
+		if string(row) == "\x01" {
+			sweep.Stayed = cmp.Or(sweep.Stayed, string(id))
+			return
+		}
+		left := decode[struct {
+			_      struct{} `cbor:",toarray"`
+			Height uint64
+			Moves  int
+		}](s, row)
+		if left.Height >= sweep.Height {
+			sweep.Left = append(sweep.Left, stream.Departure{Contract: string(id), Height: left.Height, Moves: left.Moves})
+		}
+	})
 }

@@ -221,6 +221,16 @@ type Sweep struct {
 	Cursor         string // the last policy that it has dealt with
 	Asked, Skipped int
 	Done           bool
+	Height         uint64      // at which it was taken
+	Left           []Departure // the policies that it must still ask, though they have moved to another subject since
+	Stayed         string      // one that still has the subject, if any has, since the policy that it names may be among those
+}
+
+// A Departure is a policy's move away from a subject.
+type Departure struct {
+	Contract string
+	Height   uint64
+	Moves    int // before the edition that had the subject
 }
 
 // A Refusal keeps a signed request that was refused from being taken later.
