@@ -9,6 +9,7 @@ type NodeStatus struct {
 	Height     uint64 `json:"height"`
 	CaughtUp   bool   `json:"caught_up"`
 	Overloaded bool   `json:"overloaded" doc:"New questions are being refused with 429."`
+	Closed     bool   `json:"closed,omitempty" doc:"The validators have closed the network, as for an upgrade. Every write gets 503 until they open it."`
 	Open       int    `json:"open" doc:"Questions that have not ended."`
 	Ended      uint64 `json:"ended" doc:"The seq of the newest result. Until a recovery, that is how many questions have ended."`
 

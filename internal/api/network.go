@@ -25,7 +25,9 @@ func (s *server) status(context.Context, *struct{}) (*client.NodeStatus, error) 
 	if s.cfg.Trouble != nil {
 		status.Trouble, status.NextStep = s.cfg.Trouble()
 	}
-	s.backend.Read(func(h *hall.Hall) { status.Height, status.Open = h.Now().Height, h.Open() })
+	s.backend.Read(func(h *hall.Hall) {
+		status.Height, status.Open, status.Closed = h.Now().Height, h.Open(), h.Books().IsClosed()
+	})
 	return status, nil
 }
 

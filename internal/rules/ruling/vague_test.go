@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/rules/ruling"
 )
 
@@ -72,6 +73,24 @@ func TestASiteThatOnlySaysLessStopsNothing(t *testing.T) {
 	}
 }
 
+// The last site names a period that holds both the others' dates.
+func TestAnAppealOnTheSamePagesKeepsWhatAMonthBoreOut(t *testing.T) {
+	known.Bug(t, "MONTH1", "the appeal pays 0")
+	h := hearing{policy: "bought", words: strings.Fields("55@20 47@20 55@80 55@12..90")}
+	first := h.rule()
+	if again := ruling.Rule(h.vote(), h.form(), h.terms(), &first, true); again.Low != first.Low {
+		t.Errorf("the first hearing paid %d, and the appeal pays %d", first.Low, again.Low)
+	}
+}
+
+func TestASiteThatIsDownIsWaitedForThoughOnlyAMonthWouldPay(t *testing.T) {
+	known.Bug(t, "MONTH1", "it is not waited for")
+	h := hearing{policy: "bought", words: strings.Fields("? 55@20 47@20 20+@20 55@80")}
+	if r, then := h.rule(), h.with(0, "55@12..90").rule(); r.Note != ruling.Waits && r.Low != then.Low {
+		t.Errorf("the site would bring %d, and it is not waited for", then.Low)
+	}
+}
+
 func TestAmongVagueSitesOneThatIsDownCostsOnlyTime(t *testing.T) {
 	t.Parallel()
 	for h := range vagueHearings {
@@ -81,7 +100,7 @@ func TestAmongVagueSitesOneThatIsDownCostsOnlyTime(t *testing.T) {
 		}
 		for _, word := range vagueWords {
 			if joinsTwo := r.Low == 0 && isVague(word) && slices.Contains(h.words, "55@80"); joinsTwo {
-				continue // Nobody waits for a period that would have sites on two incidents bear each other out.
+				continue // This is the open bug MONTH1.
 			}
 			if then := h.with(down, word).rule(); then.Note != ruling.Waits && then.Low != r.Low {
 				t.Fatalf("%+v is paid %d, and %d once the site says %s", h, r.Low, then.Low, word)
