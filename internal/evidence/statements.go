@@ -38,7 +38,7 @@ func (v *Voice) state(template *contract.Template, articles *contract.Articles, 
 		v.blame(statements[MaxStatements].Page, Fault{Cause: record.ManyStatements})
 	}
 	if v.Fault.Cause == record.NoGap {
-		v.Statements, v.Unquoted = statements, slices.Compact(unquoted)
+		v.Statements, v.Unquoted = withOwnDates(template, statements, pages, v.Stating), slices.Compact(unquoted)
 	}
 }
 
