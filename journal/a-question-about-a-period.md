@@ -68,6 +68,7 @@ A row from the future is left out by the product, and not by the example's `wher
 
 ## What is left
 
-- If some sites put one launch just inside the period and others just outside, the others are silent, and a quorum of the first resolves it to Yes.
-- A correction in another article, with no word of correction in its passage or its page, and a date that is further off than the tolerance, has the form of a second launch. Only the model can tell, by answering "disputed".
-- An automatic row that is stronger than every reviewed one, and is never reviewed or deleted, leaves claims too early until they name a span of time without it.
+- If some sites put one launch just inside the period and others just outside, the others are silent, and a quorum of the first resolves it to Yes. That is the open bug [PERIOD1](bugs/PERIOD1-a-minority-dates-it-inside.md).
+- A correction in another article, with no word of correction in its passage or its page, and a date that is further off than the tolerance, has the form of a second launch. Only the model can tell, by answering "disputed". That is a [limit](../docs/LIMITS.md#wrong-answers).
+- An automatic row that is stronger than every reviewed one, and is never reviewed or deleted, leaves claims too early until they name a span of time without it. That is the open bug [QUAKE1](bugs/QUAKE1-an-unreviewed-shock-delays-another.md).
+- A site with only an index of over twelve sitemaps gives no deadline's No. That is the open bug [SITEMAP1](bugs/SITEMAP1-a-large-index-is-never-silent.md).

@@ -112,6 +112,8 @@ Unless a row says otherwise, the hours are 72, times are hours, and a loss is wr
 | `TestALoweredLimitTakesNothingFromAnEarlierIncident` | A limit of 10,000 falls to 5,000 on day 10. Losses of 4,000 on days 1, 5, 20 and 25, claimed in two orders | 9,000 and 10,000 | 8,000 |
 | `TestLaterTermsThatFillTheStateVoidNoEarlierClaim` | A limit falls to 1 on day 10. A huge loss on day 20 is claimed first, then 4,000 on each of days 1 and 5 | 8,001 | 8,000 |
 | `TestAVagueBeginningIsNotPaidTwice` | 1,000 in a month, then 1,000 on its second day and 1,000 on its 27th | 1,000 | 2,000 |
+| `TestClaimsBehindAFindingDelayNoNewIncident` | The hours are 168. 1,000@1, 50,000@100, 50,000@199 | 100,000 | 51,000 |
+| `TestArrearsThatMayBeEitherIncidentsArePaidOnce` | A limit falls to 100 at −24. Rules 2 awarded 1,000@−20 and 1,000@200, paid 100, and left arrears of 500. The sum is what 1,000@−30 is then paid | 0, undetermined | 400 |
 
 Other tests changed in what they ask, and in no total.
 

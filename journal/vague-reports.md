@@ -87,4 +87,4 @@ The oracle of `internal/rules/ruling` has vague and undated words, and checks ev
 - A loss that is known only by its month cannot be told from another in that month. A second one there is paid only once two of the claims are surely apart.
 - Sites that publish on the day of a loss end its span at different times, so a seat reads the third site too.
 - A page that is changed and does not say so can make a late event look timely, if a quorum of sites do that.
-- A site that names a month can bear out sites that date two different losses in it. An appeal takes one of those for unclear, so it may leave such a payment unresolved. Nor is a site that is down waited for on the chance that it names such a month.
+- A site that names a month can bear out sites that date two different losses in it. An appeal takes one of those for unclear, so it may leave such a payment unresolved. Nor is a site that is down waited for on the chance that it names such a month. That is the open bug [MONTH1](bugs/MONTH1-a-month-between-two-dates.md).

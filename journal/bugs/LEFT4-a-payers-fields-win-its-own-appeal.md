@@ -10,6 +10,6 @@
 
 **Test.** `TestAnAppealThatAPayersFieldsWinVoidsNoClaimUnderTheOldEdition`.
 
-**Still open.** The digest is of the text that an edition's selectors leave. So an offer with other `own`, `ignore` or `encoding` lines makes an unchanged page look changed. That now takes no appeal, as it did before.
+**Still open.** The digest is of the text that an edition's selectors leave. So an offer with other `own`, `ignore` or `encoding` lines makes an unchanged page look changed. Before this fix the payer also had to win an appeal. Now a first hearing is enough, so this one case has become worse.
 To ignore what such an edition has read would bring [LEFT2](LEFT2-a-later-editions-correction-is-hushed.md) back, and pay what is not owed. A second digest, of the page as it reads with no selectors, would mend most of it, and double the parsing of those pages. It has not been built.
 `TestAPayersSelectorsVoidNoClaimUnderTheOldEdition` is expected to fail.

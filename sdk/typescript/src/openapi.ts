@@ -1767,6 +1767,8 @@ export interface components {
              */
             appeal_window_s: number;
             caught_up: boolean;
+            /** @description The validators have closed the network, as for an upgrade. Every write gets 503 until they open it. */
+            closed?: boolean;
             /** Format: int64 */
             committee: number;
             /**

@@ -605,6 +605,7 @@ class Hearing(TypedDict):
 class NodeStatus(TypedDict):
     appeal_window_s: float
     caught_up: bool
+    closed: NotRequired[bool]
     committee: int
     ended: int
     epoch: int
