@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 func TestAClosedNetworkIsSentNoWriteAtItsStart(t *testing.T) {
@@ -27,7 +28,7 @@ func TestAClosedNetworkIsSentNoWriteAtItsStart(t *testing.T) {
 	d := &Dev{Cluster: &cluster.Cluster{Nodes: []*cluster.Node{{URL: node.URL}}}}
 	d.Cluster.App.Key = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	var err error
-	d.Client, err = client.New(client.Config{Nodes: []string{node.URL}, App: "demo", Key: d.Cluster.App.Key})
+	d.Client, err = client.New(client.Config{Nodes: []string{node.URL}, App: "demo", Key: d.Cluster.App.Key, Network: record.Network{1}.String()})
 	if err != nil {
 		t.Fatal(err)
 	}
