@@ -48,3 +48,15 @@ func TestAnUnfinishedSweepNamesThePoliciesThatLeftItsTopic(t *testing.T) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
+
+func TestASweepOfFormat5HasNoHeight(t *testing.T) {
+	stored := record.Encode([]any{"payer", "storm", nil, nil, nil, nil, "p", "topic", "", 3, 0, false})
+	var got *stream.Sweep
+	s := &streaming{Checkpoint: &Checkpoint{format: Format5}, take: func(e stream.Entry) error {
+		got, _ = e.(*stream.Sweep)
+		return nil
+	}}
+	if s.giveSweep(nil, stored); s.err != nil || got.Asked != 3 || got.Height != 0 {
+		t.Errorf("got %+v, %v", got, s.err)
+	}
+}
