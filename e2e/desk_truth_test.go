@@ -80,10 +80,9 @@ func aLossFromBeforeAMoveIsPaid(l lab) {
 	b.visit("policies/arvik")
 	b.tabTo("New claim")
 	b.press("\rCLM-1")
-	b.see("When the incident began")
-	b.press("\tBefore")
+	b.see("Start with the newest")
 	b.await(`document.querySelector("[name='args.incident']")?.name`, "args.incident")
-	b.press("\tgale\r")
+	b.press("\tOnly\tgale\r") // The other edition's template comes meanwhile, and must not wipe what is typed.
 	b.see("Paid 250,000")
 
 	claimant, err := client.New(client.Config{Nodes: l.Cluster.URLs(), Token: token})
@@ -413,7 +412,7 @@ func TestASignInOutlastsAStallOfTheNodesPeers(t *testing.T) {
 	}
 	b.eval(`(alert => new MutationObserver(() => window.told ||= alert.textContent).observe(alert, { childList: true }))(document.querySelector("#sign-in [role=alert]"))`)
 	b.press("\r" + l.Info.Token + "\r")
-	b.await("window.told", "cannot be sure")
+	b.await("window.told", "cannot be sure", "whether the whole network has halted")
 	for _, peer := range peers {
 		peer.Resume()
 	}
