@@ -80,10 +80,9 @@ func aLossFromBeforeAMoveIsPaid(l lab) {
 	b.visit("policies/arvik")
 	b.tabTo("New claim")
 	b.press("\rCLM-1")
-	b.see("When the incident began")
-	b.press("\tBefore")
+	b.see("Start with the newest")
 	b.await(`document.querySelector("[name='args.incident']")?.name`, "args.incident")
-	b.press("\tgale\r")
+	b.press("\tOnly\tgale\r") // The other edition's template comes meanwhile, and must not wipe what is typed.
 	b.see("Paid 250,000")
 
 	claimant, err := client.New(client.Config{Nodes: l.Cluster.URLs(), Token: token})
@@ -320,15 +319,20 @@ func aWindowThatClosesFirstIsQueued(l lab) {
 	l.wait(id, client.UntilAccepted)
 	_, err := l.Client.Appeal(l.ctx, id, "rorvik/appeal", "It was shorter.")
 	l.check(err)
-	heard, _ := l.wait(id, client.UntilHeard)
-	windows := heard.Windows
+	l.wait(id, client.UntilHeard)
 	for _, c := range []struct {
-		before time.Time
-		want   string
-	}{{windows.Payer.Until, "rorvik/gale"}, {windows.Claimant.Until.Add(-time.Minute), "There are none"}} {
+		side    string
+		earlier time.Duration
+		want    string
+	}{{"payer", 0, "rorvik/gale"}, {"claimant", time.Minute, "There are none"}} {
 		b := l.signIn(l.Info.Nodes[0].URL, token)
-		// The node is asked as if the day ahead ended then.
-		b.eval(fmt.Sprintf(`(real => window.fetch = (path, request) => real(path.replace(/_before=[^&]*/, "_before=" + encodeURIComponent(%q)), request))(fetch)`, c.before.Format(time.RFC3339Nano)))
+		// The node is asked as if the day ahead ended with one side's window, or just before. A stall of the log puts both windows off, so the end is read each time.
+		b.eval(fmt.Sprintf(`(real => window.fetch = async (path, request) => {
+			if (!path.includes("_before=")) return real(path, request);
+			const { windows } = await (await real("v1/questions/%s", request)).json();
+			const end = new Date(Date.parse(windows.%s.appealable_until) - %d);
+			return real(path.replace(/_before=[^&]*/, "_before=" + encodeURIComponent(end.toJSON())), request);
+		})(fetch)`, id, c.side, c.earlier.Milliseconds()))
 		b.visit("queues")
 		b.await(firstQueue, c.want)
 	}
@@ -413,7 +417,7 @@ func TestASignInOutlastsAStallOfTheNodesPeers(t *testing.T) {
 	}
 	b.eval(`(alert => new MutationObserver(() => window.told ||= alert.textContent).observe(alert, { childList: true }))(document.querySelector("#sign-in [role=alert]"))`)
 	b.press("\r" + l.Info.Token + "\r")
-	b.await("window.told", "cannot be sure")
+	b.await("window.told", "cannot be sure", "whether the whole network has halted")
 	for _, peer := range peers {
 		peer.Resume()
 	}

@@ -223,6 +223,13 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [VAGUE7](VAGUE7-never-before-against-the-sites.md): an undated follow-up pays a market on an event from before its opening
 - [VAGUE8](VAGUE8-a-change-with-no-offset-is-lost.md): a change that states no offset is lost
 - [VAGUE9](VAGUE9-a-plain-day-hides-a-closer-date.md): a follow-up that gives a plain day hides a closer date
+- [PERIOD1](PERIOD1-a-minority-dates-it-inside.md): a minority of the sites close a market on Yes, by dating its event just inside the period
+- [QUAKE1](QUAKE1-an-unreviewed-shock-delays-another.md): a shock that awaits review delays the payment for a weaker one that has been reviewed
+- [SITEMAP1](SITEMAP1-a-large-index-is-never-silent.md): a site that has only an index of over twelve sitemaps never gives a deadline's No
+- [MONTH1](MONTH1-a-month-between-two-dates.md): a payment is left unresolved when a site names only a month, and other sites date two losses in it
+- [OUTCOME1](OUTCOME1-an-old-short-payment-is-awarded.md): a result of rules 4 that was paid short for a doubtful date shows as awarded
+- [SWEEP1](SWEEP1-an-upgrade-drops-a-departure.md): an upgrade has an unfinished sweep pass over a policy that had moved
+- [DEV1](DEV1-dev-on-a-closed-network.md): `dev` times out when it starts on a closed network
 
 ## The log and the disk
 
@@ -521,6 +528,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [DESK9](DESK9-an-askers-counts.md): an asker saw false counts
 - [DESK10](DESK10-quoted-and-unheard.md): one address was both quoted and "not heard"
 - [DESK11](DESK11-a-sign-in-gave-up.md): a sign-in gave up at the first 503
+- [DESK12](DESK12-a-lost-payout-and-false-words.md): the form lost a payout, and the desk made eight false statements
 - [DIAL1](DIAL1-snapshot-by-a-wrong-clock.md): a snapshot under a clock that was ahead dropped events and votes in silence
 - [DIAL2](DIAL2-recovery-after-a-wrong-clock.md): a clock that had been ahead barred `recover`
 - [DIAL3](DIAL3-appeals-while-the-date-is-ahead.md): no signed appeal was taken while the log's date was ahead, and windows ran out
@@ -541,6 +549,8 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [DISK7](DISK7-a-backup-without-room-stops-the-node.md): a backup that found no room could stop the node
 - [DISK8](DISK8-a-stop-under-load-wipes-the-store.md): a stop under load made a node give up its store
 - [DISK9](DISK9-a-damaged-text-outlives-its-erasure.md): a text with one flipped bit outlived its erasure
+- [DRAIN1](DRAIN1-a-stale-excuse-doubles-the-patience.md): a page that was briefly missing doubles the wait for an absent validator
+- [DRAIN2](DRAIN2-a-drain-shorter-than-one-appeal.md): a random scenario's drain can be shorter than one appeal's wait
 - [DUE1](DUE1-an-offered-day-voided-two-losses.md): an offered day voided two true losses
 - [DUE2](DUE2-a-partial-event-never-parted.md): after one report by the day, a second loss's money counted against the first
 - [DUE3](DUE3-offered-money-counted-twice.md): what an offered edition paid counted against two losses

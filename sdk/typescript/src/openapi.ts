@@ -1767,6 +1767,8 @@ export interface components {
              */
             appeal_window_s: number;
             caught_up: boolean;
+            /** @description The validators have closed the network, as for an upgrade. Every write gets 503 until they open it. */
+            closed?: boolean;
             /** Format: int64 */
             committee: number;
             /**
@@ -3154,6 +3156,8 @@ export interface operations {
                 owner?: string;
                 /** @description Of the id. */
                 prefix?: string;
+                /** @description Only those whose id has this in it, whatever the case, spaces and punctuation. Unlike prefix, it may have to visit every id. */
+                contains?: string;
             };
             header?: never;
             path?: never;
