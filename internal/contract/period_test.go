@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
+
+	"github.com/tallyhall/tallyhall/internal/rules/ruling"
 )
 
 // dated returns a template whose answer has one time or date, with some more keys.
@@ -117,5 +119,25 @@ func TestOnlyATimeOrADateHasATense(t *testing.T) {
 	const source = "name: t\nsources: '[\"http://a.example/\", \"http://b.example/\"]'\nprompt: How long?\naward: 0\npays: once\nanswer: {hours: {type: number, tense: past}}\nequivalence: {hours: exact}"
 	if _, err := contract.Parse([]byte(source)); err == nil || !strings.Contains(err.Error(), "answer.hours.tense") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestADateBefore1900IsStillADate(t *testing.T) {
+	const day = 24 * 60 * 60
+	for span, want := range map[contract.Span]bool{
+		{First: ruling.Ever, Last: 0}:                            true,
+		{First: ruling.Ever - day, Last: 0}:                      true,
+		{First: ruling.Ever - day, Last: ruling.Ever - day}:      false,
+		{First: ruling.Ever - 40*day, Last: ruling.Ever - 9*day}: false,
+	} {
+		if span.Undated() != want {
+			t.Errorf("%+v is undated: %v", span, !want)
+		}
+	}
+	template := dated("time", "true", "incident: {began: when, within: 7d}")
+	endless := must(must(template.Bind([]byte("{}"))).Ask([]byte("{}")))
+	old := must(template.ParseAnswer([]byte(`{"when":"1891-03-16T15:00:00Z"}`)))
+	if found := must(endless.RuleVote(endless.VoteOf(old), nil, false)); found.Ruling.Award != 100 {
+		t.Errorf("a loss of 1891 is ruled %+v", found.Ruling)
 	}
 }

@@ -42,8 +42,8 @@ const (
 	ledgerEnds = "every_claim_becomes_final"
 	// "another, under a new key or another name | 0 | already_paid"
 	ledgerRepeat = "a_repeated_claim_pays_nothing"
-	// "It pays once, and a later and larger award on it pays the difference."
-	ledgerHighest = "an_incident_gets_no_more_than_its_highest_award"
+	// No loss is counted twice, so all that is paid is within the sum of each closure's highest award.
+	ledgerHighest = "closures_get_no_more_than_their_highest_awards"
 	// "`pays: once` pays once in the life of the contract"
 	ledgerOnce = "once_is_once"
 	// "We pay no more than the aggregate limit in all", and "a renewal adds a period of cover with a fresh state".
@@ -52,8 +52,8 @@ const (
 	ledgerTermsRule = "an_incident_is_awarded_by_the_terms_of_its_beginning"
 	// The same, for what is paid: one that is far from all others gets its award, less what it has had, as far as the limit goes.
 	ledgerApart = "an_incident_apart_is_paid_in_full"
-	// "All that begins within 72 hours of the first beginning to be awarded anything is then one incident", and nothing else is.
-	ledgerMatching = "some_matching_of_incidents_explains_every_payment"
+	// "Each claim is paid what the policy now owes in all, less all that it has paid", by the best choice of losses that are over 72 hours apart.
+	ledgerOneSum = "a_claim_is_paid_what_is_owed_less_what_was_paid"
 	// "Nothing changes backward": a later part of an incident that has been awarded is not judged by worse terms.
 	ledgerBegun = "an_incident_that_has_begun_keeps_its_terms"
 	// "A watched policy needs no claims."
@@ -65,7 +65,7 @@ const (
 )
 
 var ledgerRules = []string{
-	ledgerEnds, ledgerRepeat, ledgerHighest, ledgerOnce, ledgerLimit, ledgerTermsRule, ledgerApart, ledgerMatching, ledgerBegun, ledgerWatch,
+	ledgerEnds, ledgerRepeat, ledgerHighest, ledgerOnce, ledgerLimit, ledgerTermsRule, ledgerApart, ledgerOneSum, ledgerBegun, ledgerWatch,
 	ledgerCreep, ledgerLinger,
 }
 
@@ -299,46 +299,9 @@ type ledgerRun struct {
 	wrongTil time.Duration // it does until then
 	seen     int           // results that have been judged
 	results  []ledgerResult
-	worlds   []ledgerWorld
+	ways     []ledgerWay
 	story    []string
 	broken   map[string]string
-}
-
-// A ledgerWorld is one way of matching the closures so far into incidents.
-type ledgerWorld struct {
-	incidents []ledgerAnchor
-	of        map[int]int // by closure
-}
-
-type ledgerAnchor struct {
-	began   time.Duration
-	had     int64
-	charged map[int]int64 // to the limit of each version
-}
-
-// charged returns what counts against the limit of each version.
-func (w ledgerWorld) charged() map[int]int64 {
-	all := map[int]int64{}
-	for _, in := range w.incidents {
-		for version, sum := range in.charged {
-			all[version] += sum
-		}
-	}
-	return all
-}
-
-// recharge gives an incident the terms of a result: "That money then counts against their limit, as far as they owe it."
-func (r *ledgerRun) recharge(w ledgerWorld, i int, n ledgerResult) {
-	charged, own := maps.Clone(w.incidents[i].charged), n.piece.version
-	w.incidents[i].charged = charged
-	for _, version := range slices.Sorted(maps.Keys(charged)) {
-		if wanted := min(charged[version], n.award-charged[own]); version != own && wanted > 0 {
-			charged[version] -= wanted
-			moved := min(wanted, r.limitLeft(n.piece, w.charged()))
-			charged[version] += wanted - moved
-			charged[own] += moved
-		}
-	}
 }
 
 func (r *ledgerRun) clock() time.Duration { return r.now.Sub(founded) }
@@ -360,7 +323,7 @@ func (r *ledgerRun) breaks(rule, format string, args ...any) {
 func ledgerPlay(t testing.TB, h ledgerHistory) map[string]string {
 	r := &ledgerRun{
 		stage: newLedgerHall(t, 4), history: h, closures: map[int]*ledgerClosure{},
-		worlds: []ledgerWorld{{of: map[int]int{}}}, broken: map[string]string{},
+		broken: map[string]string{},
 	}
 	r.mind = r.read
 	r.must("payer", record.Publish, "", map[bool]string{false: ledgerByIncident, true: ledgerPaysOnce}[h.Once])
@@ -662,39 +625,12 @@ func (r *ledgerRun) termsOf(n ledgerResult, ruling contract.Ruling) *ledgerPiece
 	return n.own
 }
 
-// limitLeft returns what is left for an incident under some terms. "What later incidents were paid under a raised limit is
-// not held against an earlier one, which gains nothing by that limit either." So for its own terms, and for any later ones,
-// all that began until their end must stay within the highest limit from its own to those.
-func (r *ledgerRun) limitLeft(p *ledgerPiece, charged map[int]int64) int64 {
-	paid, limits := map[int]int64{p.version: 0}, map[int]int64{p.version: p.terms.Cover}
-	for _, other := range r.cover.pieces {
-		if other.period == p.period {
-			paid[other.version], limits[other.version] = 0, other.terms.Cover
-		}
-	}
-	for _, e := range r.results {
-		if e.piece != nil && charged[e.piece.version] > 0 && e.piece.period == p.period {
-			paid[e.piece.version] = charged[e.piece.version]
-			limits[e.piece.version] = e.piece.terms.Cover
-		}
-	}
-	var total, highest int64
-	left := p.terms.Cover
-	for _, version := range slices.Sorted(maps.Keys(paid)) {
-		if total += paid[version]; version >= p.version {
-			highest = max(highest, limits[version])
-			left = min(left, highest-total)
-		}
-	}
-	return max(left, 0)
-}
-
 func (r *ledgerRun) judgeOnce(n ledgerResult, due int64) {
 	awarded := slices.ContainsFunc(r.results, func(e ledgerResult) bool { return e.award > 0 })
 	paid := slices.ContainsFunc(r.results, func(e ledgerResult) bool { return e.paid > 0 })
 	var left int64
 	if n.piece != nil {
-		left = r.limitLeft(n.piece, nil)
+		left = n.piece.terms.Cover
 	}
 	switch {
 	case n.award != due:
@@ -709,25 +645,26 @@ func (r *ledgerRun) judgeOnce(n ledgerResult, due int64) {
 }
 
 func (r *ledgerRun) judgeIncident(n ledgerResult, due int64) (isLimited bool) {
-	var had, highest int64 // of this closure
+	paid, highest := n.paid, map[int]int64{n.closure: n.award} // in all, and by closure
 	var near []ledgerResult
 	byAward := func(a, b ledgerResult) int { return int(a.award - b.award) }
-	alone := true
 	for _, e := range r.results {
 		gap := (e.began - n.began).Abs()
-		if e.closure == n.closure {
-			had, highest = had+e.paid, max(highest, e.award)
-		}
+		paid, highest[e.closure] = paid+e.paid, max(highest[e.closure], e.award)
 		if e.began == n.began && e.hours == n.hours && n.paid > 0 && e.award == n.award && !e.isLimited {
 			r.breaks(ledgerRepeat, "the very same finding was final before")
 		}
 		// A beginning within the tolerance of the hours is a close call, and one closure's reports differ by up to another tolerance.
 		if e.award > 0 && gap <= ledgerWithin+2*ledgerTolerance {
-			near, alone = append(near, e), alone && e.closure == n.closure
+			near = append(near, e)
 		}
 	}
-	if had+n.paid > max(highest, n.award) {
-		r.breaks(ledgerHighest, "c%d has had %d, and its highest award is %d", n.closure, had+n.paid, max(highest, n.award))
+	var awarded int64
+	for _, award := range highest {
+		awarded += award
+	}
+	if paid > awarded {
+		r.breaks(ledgerHighest, "%d has been paid, and the highest awards come to %d", paid, awarded)
 	}
 	if n.award != due {
 		r.breaks(ledgerTermsRule, "the award is %d by the documents", due)
@@ -741,78 +678,18 @@ func (r *ledgerRun) judgeIncident(n ledgerResult, due int64) (isLimited bool) {
 			r.breaks(ledgerBegun, "it is part of the incident that began with c%d, under whose terms its award is %d", near[0].closure, first)
 		}
 	}
-	if n.award == 0 || len(r.worlds) == 0 {
-		return n.award > 0
+	r.addWays(n)
+	owed, unlimited := ledgerOwed(r.ways, true), ledgerOwed(r.ways, false)
+	if due := owed - (paid - n.paid); n.paid != due {
+		r.breaks(ledgerOneSum, "%d is owed in all, so %d is due", owed, due)
 	}
-	least, most := r.match(n)
-	if n.paid > most {
-		r.breaks(ledgerLimit, "only %d was left of the limit", most)
+	if limits := ledgerLimits(r.ways); paid > limits {
+		r.breaks(ledgerLimit, "%d has been paid, and the periods' highest limits come to %d", paid, limits)
 	}
-	if alone && highest == 0 && n.paid < min(n.award, least) {
-		r.breaks(ledgerApart, "no other closure is near, and %d is due", min(n.award, least))
+	if len(near) == 0 && owed == unlimited && n.paid != n.award {
+		r.breaks(ledgerApart, "no other closure is near, and %d is due", n.award)
 	}
-	return n.paid >= least
-}
-
-// match keeps each way of matching closures into incidents that explains every payment so far. A new closure may join any incident
-// whose first beginning is within the hours, and must join one unless that is a close call. One that has joined an incident may
-// be counted with another that it is also within the hours of, or with all of them, but never so that it is paid more.
-// It returns the least and the most that any of those ways had left of the limit.
-func (r *ledgerRun) match(n ledgerResult) (leastLeft, mostLeft int64) {
-	leastLeft = n.piece.terms.Cover
-	var worlds []ledgerWorld
-	var allowed []int64
-	known := map[string]bool{}
-	for _, w := range r.worlds {
-		var near []int
-		mustJoin, most := false, n.award
-		joined, hasJoined := w.of[n.closure]
-		for i, in := range w.incidents {
-			gap := (in.began - n.began).Abs()
-			if gap <= ledgerWithin+ledgerTolerance || hasJoined && i == joined {
-				near = append(near, i)
-			}
-			mustJoin = mustJoin || gap < ledgerWithin-ledgerTolerance
-		}
-		choices := near
-		if hasJoined {
-			most = max(n.award-w.incidents[joined].had, 0)
-		} else if !mustJoin {
-			choices = append(slices.Clone(near), len(w.incidents))
-		}
-		for _, i := range choices {
-			for _, raised := range [][]int{{i}, append(slices.Clone(near), i)} {
-				next := ledgerWorld{slices.Clone(w.incidents), maps.Clone(w.of)}
-				if i == len(next.incidents) {
-					next.incidents = append(next.incidents, ledgerAnchor{began: n.began, charged: map[int]int64{}})
-				}
-				owed := max(n.award-next.incidents[i].had, 0)
-				if owed > most {
-					continue
-				}
-				r.recharge(next, i, n)
-				left := r.limitLeft(n.piece, next.charged())
-				leastLeft, mostLeft = min(leastLeft, left), max(mostLeft, left)
-				next.of[n.closure], allowed = i, append(allowed, min(owed, left))
-				next.incidents[i].had += n.paid
-				next.incidents[i].charged[n.piece.version] += n.paid
-				for _, j := range raised {
-					next.incidents[j].had = max(next.incidents[j].had, min(n.award, next.incidents[i].had))
-				}
-				if name := fmt.Sprint(next); n.paid == min(owed, left) && !known[name] {
-					worlds, known[name] = append(worlds, next), true
-				}
-			}
-		}
-	}
-	if r.worlds = worlds; len(worlds) == 0 {
-		slices.Sort(allowed)
-		r.breaks(ledgerMatching, "the documents allow a payment of %v", slices.Compact(allowed))
-	}
-	if len(worlds) > 5000 { // too many to follow, so this history says no more on this rule
-		r.worlds = nil
-	}
-	return leastLeft, mostLeft
+	return owed < unlimited
 }
 
 // ledgerShrink leaves out steps and details for as long as the history still breaks a rule, and returns its story.
