@@ -32,6 +32,10 @@ No rig on one machine had shown this, because each of them opened the loop. `ben
 
 So it shows the runaway, and its tail is too hopeful. Trust its rankings, and not its seconds. The gain in regions is lower because distance adds to the fixed time, so a gain alone does not say how long the step is.
 
+At 400 validators, one run gave a gain of 0.85 and a step of 1.65 s, which are close to the real ones. Its acknowledged questions had a p99 of 55 s, and 4.6% were refused, where the real run refused none. It takes about a quarter of an hour and 10 GB.
+Our first try at that size refused 31%, with a step of only 0.44 s. We had kept the cost of a vote that suits 100 validators, so the budget of seats bound long before the log did. That cost now follows the size.
+The run also found that an incident from before 1900 was taken for an undated one, which no smaller run has enough incidents to meet.
+
 **`BenchmarkLoop`** runs 21 real logs, whose halls are sleeps. It measures the gain directly, against the same logs with no load. These are one run each, in one place, on a busy machine.
 
 | applying a megabyte takes | proposers wait: gain, step | proposers never wait: gain, step |
@@ -41,7 +45,7 @@ So it shows the runaway, and its tail is too hopeful. Trust its rankings, and no
 
 Waiting wins while the hall is cheap, and feeds the runaway once it is not.
 
-**`BenchmarkQuestion -loop real`** records its log under the closed loop, so that a question's cost is measured with the backlog of an overloaded network.
+**`BenchmarkQuestion -loop real`** records its log under the closed loop, so that a question's cost is measured with the backlog of an overloaded network. Clients then send their questions again, so it counts each question once.
 
 **The lab's report** has `loop_gain`, `step_s` and `stolen_share`. The gain is the median slope between every two steps of five seconds, times the median rate of bytes. We chose medians because one step of the real run, in which blocks took 3.5 s, would pull a fit by least squares.
 The estimate needs blocks of different sizes, so it means little in a run whose blocks are all small.
