@@ -121,5 +121,5 @@ Other tests changed in what they ask, and in no total.
 - `TestWhatIsSettledInDoubtIsWhatIsOwed` compared each settled payment, and left claims in doubt out of both policies. Those now count, so it asks that the vaguer policy is never ahead, and is behind only after a note.
 - `TestARestoredHallSettlesAlikeAfterAnAmendmentThatKeepsTheParams` needs a state whose failure ends a claim. That no longer happens to a loss in a ledger, so its template pays every time.
 - `TestTheTenThousandthIncidentPaysOnce` measures the policy's growth from its thousandth incident, since the ledger's sums are part of it.
-- The hindsight rules have lost their waivers for chains, for close calls at the edge of the hours, for rounding and for doubts in `order`, which now asks for equal totals. `same_terms` asked that later changes never matter. It now asks that they never pay less than a cancellation would, and that a cancellation takes nothing.
+- The hindsight rules have lost their waivers for chains, for close calls at the edge of the hours, for rounding and for doubts in `order`, which now asks for equal totals unless a span was still running or an edition was replaced. `same_terms` asked that later changes never matter. It now asks that they never pay less than a cancellation would, and that a cancellation takes nothing.
   `limits` holds the total to the sum of the periods' highest limits, since no money is booked to a period. `shares` expects a move of the share behind an aggregate deductible to be refused.

@@ -617,7 +617,7 @@ func (r *ledgerRun) termsOf(n ledgerResult, ruling contract.Ruling) *ledgerPiece
 		return n.own
 	}
 	for _, e := range r.results {
-		if e.award > 0 && e.began < n.began && n.began-e.began <= ledgerWithin+ledgerTolerance && e.own != nil && e.own.version == ruling.Terms {
+		if e.award > 0 && e.began < n.began && n.began-e.began <= ledgerWithin && e.own != nil && e.own.version == ruling.Terms {
 			return e.own
 		}
 	}
@@ -680,7 +680,7 @@ func (r *ledgerRun) judgeIncident(n ledgerResult, due int64) (isLimited bool) {
 	}
 	r.addWays(n)
 	owed, unlimited := ledgerOwed(r.ways, true), ledgerOwed(r.ways, false)
-	if due := owed - (paid - n.paid); n.paid != due {
+	if due := owed - (paid - n.paid); n.paid != due || n.paid > n.award {
 		r.breaks(ledgerOneSum, "%d is owed in all, so %d is due", owed, due)
 	}
 	if limits := ledgerLimits(r.ways); paid > limits {
