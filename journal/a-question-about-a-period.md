@@ -38,6 +38,7 @@ silence, which closes a market. A date can be checked by rule. We have not tried
 - **In an appeal, silence upholds.** A cited page that was redated in place would have become silence, and kept the Yes. It now counts, and leaves that claim unresolved.
   Our first version took any linked page for a cited one. A test then showed that the loser could void a Yes by linking the July article, once the June one had expired. It now goes by the articles that honest seats relied on.
 - **Sites may tell of different launches in June.** They used to conflict, since their times differed by over a day. Sites now need not agree on this field. Validators still must.
+- **Sites may put one launch on both sides of an edge.** Those that put it outside were silent at first, so a minority could close the market on Yes. They now disagree: see [PERIOD1](bugs/PERIOD1-a-minority-dates-it-inside.md).
 - **An undated report may be of any earlier occurrence,** so it settles nothing, unless the template says `never_before`. That is false by default.
 
 `closes` stays a date in the example, so that programs keep their params. A `period` also takes times.
@@ -68,7 +69,6 @@ A row from the future is left out by the product, and not by the example's `wher
 
 ## What is left
 
-- If some sites put one launch just inside the period and others just outside, the others are silent, and a quorum of the first resolves it to Yes. That is the open bug [PERIOD1](bugs/PERIOD1-a-minority-dates-it-inside.md).
 - A correction in another article, with no word of correction in its passage or its page, and a date that is further off than the tolerance, has the form of a second launch. Only the model can tell, by answering "disputed". That is a [limit](../docs/LIMITS.md#wrong-answers).
 - An automatic row that is stronger than every reviewed one, and is never reviewed or deleted, leaves claims too early until they name a span of time without it. That is the open bug [QUAKE1](bugs/QUAKE1-an-unreviewed-shock-delays-another.md).
 - A site with only an index of over twelve sitemaps gives no deadline's No. That is the open bug [SITEMAP1](bugs/SITEMAP1-a-large-index-is-never-silent.md).

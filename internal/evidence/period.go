@@ -67,3 +67,15 @@ func Within(template *contract.Template, period contract.AskedPeriod, standing c
 	}
 	return pages
 }
+
+// Outlying returns what a silent site's own text dates outside the period, given its pages as they were before [Within].
+// Only other sites' reports can show that one of these may be of the event that was asked about.
+func Outlying(template *contract.Template, period contract.AskedPeriod, pages []Page) (outlying []Statement) {
+	for i := range pages {
+		own := &pages[i].Own
+		if _, where := template.Place(own.Answer, period); pages[i].Role <= Objects && (where == contract.Before || where == contract.After) {
+			outlying = append(outlying, Statement{own.Answer, own.Passage, i})
+		}
+	}
+	return outlying
+}

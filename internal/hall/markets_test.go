@@ -2,6 +2,7 @@ package hall_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,9 +15,11 @@ func launchedOn(day int) string {
 }
 
 // openMarket makes one on the 1st to the 10th of January, whose deadline has passed.
-func (c *court) openMarket() {
+func (c *court) openMarket() { c.openMarketOn("a b c") }
+
+func (c *court) openMarketOn(sites string) {
 	c.cover("p", exampleText("event_market"), `{"event": "A ship is launched at Kessa.", "words": ["Kessa"], "opens": "2027-01-01", "closes": "2027-01-10",
-		"zone": "UTC", "pot": 1000, "articles": ["/news/*"], "feeds": `+addressList("a b c", "feed")+`}`)
+		"zone": "UTC", "pot": 1000, "articles": ["/news/*"], "feeds": `+addressList(sites, "feed")+`}`)
 }
 
 // acceptedYes has three papers report a launch on the 8th.
@@ -98,4 +101,78 @@ func TestAMarketGoesByItsPeriod(t *testing.T) {
 			}
 		},
 	})
+}
+
+func TestSitesThatDateALaunchOnBothSidesOfAnEdgeDisagree(t *testing.T) {
+	const sites = "a b c d e"
+	for edge, when := range map[string]struct{ inside, outside string }{
+		"opening": {"2027-01-01T00:30:00Z", "2026-12-31T23:30:00Z"},
+		"close":   {"2027-01-10T23:40:00Z", "2027-01-11T00:40:00Z"},
+	} {
+		inside, outside := `{"happened": true, "when": "`+when.inside+`"}`, `{"happened": true, "when": "`+when.outside+`"}`
+		open := func(c *court, sitesInside string) {
+			for site := range strings.FieldsSeq(sites) {
+				c.list(site)
+			}
+			c.report(sitesInside, "1", inside)
+			c.openMarketOn(sites)
+		}
+		expectOpen := func(c *court, id record.QuestionID) {
+			c.t.Helper()
+			q := c.result(id)
+			if o := q.Outcome(); q.Paid != 0 || o != nil && !strings.Contains(string(o.Answer), "inconclusive") && o.Ruling.Decides() {
+				c.t.Error("it closed:", tellOf(q))
+			}
+		}
+		t.Run(edge, func(t *testing.T) {
+			inCourt(t, map[string]func(*court){
+				"most date it outside, until two correct that": func(c *court) {
+					open(c, "a b")
+					c.report("c d e", "1", outside)
+					expectOpen(c, c.claim())
+					c.report("c d", "1", inside)
+					c.expectFinal(c.claim(), 1000)
+				},
+				"the loser appeals with most of the sites": func(c *court) {
+					open(c, "a b")
+					id := c.accepted(c.claim(), 1000)
+					c.appeal(certificate.Payer, id, c.publish("c d e", "1", january(12), outside)...)
+					expectOpen(c, id)
+					expectOpen(c, c.claim())
+				},
+				"the loser appeals with one site": func(c *court) {
+					open(c, "a b")
+					id := c.accepted(c.claim(), 1000)
+					c.appeal(certificate.Payer, id, c.publish("c", "1", january(12), outside)...)
+					c.expectFinal(id, 1000)
+				},
+				"the loser appeals with a minority that was heard before": func(c *court) {
+					open(c, "c d e")
+					links := c.report("a b", "1", outside)
+					id := c.accepted(c.claim(), 1000)
+					c.appeal(certificate.Payer, id, links...)
+					c.expectFinal(id, 1000)
+				},
+				"the loser appeals with a dispute over another launch": func(c *court) {
+					open(c, "")
+					c.report("a b", "1", launchedOn(5))
+					id := c.accepted(c.claim(), 1000)
+					c.post("a/news/1", january(12), "This story has expired.")
+					c.post("b/news/1", january(12), "This story has expired.")
+					c.appeal(certificate.Payer, id, append(c.report("a b", "2", inside), c.report("c d e", "2", outside)...)...)
+					c.expectFinal(id, 1000)
+				},
+				"a minority appeals against the deadline's answer": func(c *court) {
+					open(c, "")
+					c.report("c d e", "1", outside)
+					id := c.accepted(c.claim(), 0)
+					c.appeal(certificate.Claimant, id, c.report("a b", "1", inside)...)
+					if q := c.result(id); q.Paid != 0 {
+						c.t.Error(tellOf(q))
+					}
+					expectOpen(c, c.claim())
+				},
+			})
+		})
+	}
 }

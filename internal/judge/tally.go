@@ -19,7 +19,11 @@ func (j *Judge) hearEach(t *task, sites []*site, quorum int) tally {
 	for _, s := range sites {
 		s.voice = j.hear(t, s)
 	}
-	return t.tallyOf(sites, quorum)
+	all := t.tallyOf(sites, quorum)
+	if t.dissent(sites, quorum) {
+		return t.tallyOf(sites, quorum)
+	}
+	return all
 }
 
 func (t *task) tallyOf(sites []*site, quorum int) tally {

@@ -2,13 +2,20 @@
 
 **Found by** the author of [a question's period](../a-question-about-a-period.md), and reproduced by a second reader.
 
-**How it shows.** A market on a launch in June names five sites, with a quorum of two. Two sites say 23:40 on 30 June, and three say 00:40 on 1 July. The market closes on Yes.
+**How it shows.** A market on a launch in June names five sites, with a quorum of two. Two sites say 23:40 on 30 June, and three say 00:40 on 1 July. The market closed on Yes.
 
-**Cause.** `evidence.Within` looks at one site at a time. A site that has only a report from outside the period is taken to tell of another launch, so it is silent, and the two are all who speak.
+**Cause.** `evidence.Within` looks at one site at a time. A site that has only a report from outside the period was taken to tell of another launch, so it was silent, and the two were all who spoke.
 
-**It is open, and no limit.** The two times are within the field's tolerance, and every seat reads both. One site that gave both would leave the market open.
+**Fix.** A silent site's voice keeps what it dated outside the period. Once the sites have been heard, `task.dissent` in the judge makes that site unclear if its time is within the tolerance of another site's report from inside.
+An unclear site counts against a majority and vouches for nothing, so it can close the market on neither side. Votes and rulings keep their form.
+[JUDGING](../../docs/JUDGING.md) gives the three cases in which the site stays silent.
 
-**What would mend it.** A report from outside the period should count against another site's report from inside it, if their times are within the tolerance. So one site's voice would depend on the others', which the judge does not allow for.
-It would not do to let every report near an edge speak. A launch just before the opening would then close the market on No while it is still open.
+**Other options,** which were reasoned and not run.
 
-**Test.** `TestAMinorityThatDatesALaunchInsideItsPeriodClosesNoMarket` is expected to fail.
+- Let every report near an edge speak. A launch just before the opening would then close the market on No while it is still open.
+- Keep such reports in the vote, and let the ruling drop them. The ruling, the outlook and the count would then all have to know the period.
+- Let the sites disagree even with a lone report from inside. One site could then stop a deadline's No for good. A seat also skips the last site once no quorum is possible, so seats would differ by the order in which they read.
+
+**Cost.** A market whose sites are split in this way stays open until they correct themselves. Each site has one report, its latest from inside the period. So an earlier launch in June does not settle it, if only the sites in the dispute tell of that one.
+
+**Tests.** `TestAMinorityThatDatesALaunchInsideItsPeriodClosesNoMarket` has 19 ways in which five sites may be split. `TestSitesThatDateALaunchOnBothSidesOfAnEdgeDisagree` has appeals at both edges.

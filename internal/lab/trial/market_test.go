@@ -8,7 +8,6 @@ import (
 	"testing"
 	"testing/fstest"
 
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/lab/saved"
 	"github.com/tallyhall/tallyhall/internal/model"
 )
@@ -113,20 +112,40 @@ func TestAMarketIsDecidedByWhatHappensInItsPeriod(t *testing.T) {
 	}
 }
 
-// The two times are an hour apart, so they are of one launch. One site that gave both would leave the market open.
+// Times that are an hour apart may be of one launch. Each case has a letter for each of five sites.
 func TestAMinorityThatDatesALaunchInsideItsPeriodClosesNoMarket(t *testing.T) {
-	known.Bug(t, "PERIOD1", "it closed on Yes")
-	var stories []story
-	var feeds []string
-	for _, site := range []string{"a", "b", "c", "d", "e"} {
-		s := story{site: site, published: "2025-07-01T19:00:00Z", text: "Norland launched a rocket at 00:40 on 1 July.", when: `"2025-07-01T00:40-04:00"`}
-		if site <= "b" {
-			s.text, s.when = "Norland launched a rocket at 23:40 on 30 June.", `"2025-06-30T23:40-04:00"`
-		}
-		stories, feeds = append(stories, s), append(feeds, "http://"+site+".example/feed.xml")
+	const during, after, yes, no, open = "2025-06-25", "2025-07-10", "awarded", "denied", "unresolved"
+	launch := func(published, words, when string) story {
+		return story{published: published + "T19:00:00Z", text: "Norland launched a rocket at " + words + ".", when: `"` + when + `-04:00"`}
 	}
-	if r := tryJune(t, "2025-07-10", "feeds: ["+strings.Join(feeds, ", ")+"]", stories); r.Result.Outcome == "awarded" {
-		t.Errorf("three sites of five date it after the close, and it closed on Yes:\n%s", told(r))
+	says := map[rune]story{
+		'b': launch("2025-06-01", "23:30 on 31 May", "2025-05-31T23:30"),  // just before
+		'F': launch("2025-06-01", "00:30 on 1 June", "2025-06-01T00:30"),  // on the first day
+		'M': launch("2025-06-20", "09:30 on 20 June", "2025-06-20T09:30"), // in the middle
+		'L': launch("2025-07-01", "23:40 on 30 June", "2025-06-30T23:40"), // on the last day
+		'a': launch("2025-07-01", "00:40 on 1 July", "2025-07-01T00:40"),  // just after
+		'j': launch("2025-07-02", "08:15 on 2 July", "2025-07-02T08:15"),  // beyond the tolerance
+	}
+	for _, c := range []struct{ sites, asked, want string }{
+		{"LLaaa", after, open}, {"aaaLL", after, open}, {"LLaa-", after, open}, {"MLaaa", after, open},
+		{"FFbbb", after, open}, {"bbbFF", during, open}, {"Fbbbb", during, open},
+		{"LLLaa", after, yes}, {"aaLLL", after, yes}, {"aLL--", after, yes}, {"bbFFF", during, yes}, {"b--FF", during, yes},
+		{"LLjjj", after, yes}, {"aaaMM", after, yes}, {"aaaFF", after, yes}, {"aaLMM", after, yes},
+		{"aaaaa", after, no}, {"bbbaa", after, no}, {"Laaaa", after, no},
+	} {
+		var stories []story
+		var feeds []string
+		for i, letter := range c.sites {
+			site := "abcde"[i : i+1]
+			feeds = append(feeds, "http://"+site+".example/feed.xml")
+			if s, speaks := says[letter]; speaks {
+				s.site = site
+				stories = append(stories, s)
+			}
+		}
+		if r := tryJune(t, c.asked, "feeds: ["+strings.Join(feeds, ", ")+"]", stories); string(r.Result.Outcome) != c.want || r.Outcome == Split {
+			t.Errorf("%s on %s: want %s, and got:\n%s", c.sites, c.asked, c.want, told(r))
+		}
 	}
 }
 
