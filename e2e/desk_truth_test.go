@@ -23,23 +23,31 @@ func TestTheDeskStatesNothingFalse(t *testing.T) {
 	d := startWith(t, dev.Options{Validators: 4, AppealWindow: time.Second})
 	lab{t, d, t.Context()}.publishVariant("long_window", "risk: 1e-9", "risk: 1e-9\n"+longWindow)
 	togetherFor(t, d, 4*patience, map[string]func(lab){
-		"a loss from before a move is paid":      aLossFromBeforeAMoveIsPaid,
-		"history shows a move and past terms":    historyShowsAMoveAndPastTerms,
-		"every page says when it is out of date": everyPageSaysWhenItIsOutOfDate,
-		"a cancelled policy has no cover left":   aCancelledPolicyHasNoCoverLeft,
-		"each party is offered its own rights":   eachPartyIsOfferedItsOwnRights,
-		"the boxes show the filter that applies": theBoxesShowTheFilterThatApplies,
-		"an edited appeal is not filed twice":    anEditedAppealIsNotFiledTwice,
-		"an appeal that gets 503 is sent again":  anAppealThatGets503IsSentAgain,
-		"cover has its last day and its gaps":    coverHasItsLastDayAndItsGaps,
-		"an asker sees true counts":              anAskerSeesTrueCounts,
-		"a window that closes first is queued":   aWindowThatClosesFirstIsQueued,
-		"a stranger fills no queue":              aStrangerFillsNoQueue,
-		"a day with no midnight ends on time":    aDayWithNoMidnightEndsOnTime,
-		"a quoted site is not called unheard":    aQuotedSiteIsNotCalledUnheard,
-		"no date is the calendar's first":        noDateIsTheCalendarsFirst,
-		"a phone breaks no word of a heading":    aPhoneBreaksNoWordOfAHeading,
-		"an appeal keeps the focus in the page":  anAppealKeepsTheFocusInThePage,
+		"a loss from before a move is paid":       aLossFromBeforeAMoveIsPaid,
+		"history shows a move and past terms":     historyShowsAMoveAndPastTerms,
+		"every page says when it is out of date":  everyPageSaysWhenItIsOutOfDate,
+		"a cancelled policy has no cover left":    aCancelledPolicyHasNoCoverLeft,
+		"each party is offered its own rights":    eachPartyIsOfferedItsOwnRights,
+		"the boxes show the filter that applies":  theBoxesShowTheFilterThatApplies,
+		"an edited appeal is not filed twice":     anEditedAppealIsNotFiledTwice,
+		"an appeal that gets 503 is sent again":   anAppealThatGets503IsSentAgain,
+		"cover has its last day and its gaps":     coverHasItsLastDayAndItsGaps,
+		"an asker sees true counts":               anAskerSeesTrueCounts,
+		"a window that closes first is queued":    aWindowThatClosesFirstIsQueued,
+		"a stranger fills no queue":               aStrangerFillsNoQueue,
+		"a day with no midnight ends on time":     aDayWithNoMidnightEndsOnTime,
+		"a quoted site is not called unheard":     aQuotedSiteIsNotCalledUnheard,
+		"no date is the calendar's first":         noDateIsTheCalendarsFirst,
+		"a phone breaks no word of a heading":     aPhoneBreaksNoWordOfAHeading,
+		"an appeal keeps the focus in the page":   anAppealKeepsTheFocusInThePage,
+		"the form loses no payout to an offer":    theFormLosesNoPayoutToAnOffer,
+		"a kept loss is an earlier edition's":     aKeptLossIsSaidToBeAnEarlierEditions,
+		"what is to come is not shown as present": whatIsToComeIsNotShownAsPresent,
+		"a hang is told, and then forgotten":      aHangIsToldAndThenForgotten,
+		"totals go singly and end with the page":  totalsGoSinglyAndEndWithTheirPage,
+		"a search and a filter drop no match":     aSearchAndAFilterDropNoMatch,
+		"mistakes are told in the desk's words":   mistakesAreToldInTheDesksWords,
+		"every validator is counted":              everyValidatorIsCounted,
 	})
 }
 
@@ -307,6 +315,53 @@ func anAppealKeepsTheFocusInThePage(l lab) {
 		b.see(left)
 		b.await(`document.querySelector("main").contains(document.activeElement)`, "true")
 	}
+}
+
+func aSearchAndAFilterDropNoMatch(l lab) {
+	holder, token := client.NewHolder()
+	l.insure("long_window", client.Policy{ID: "wharf-zed", Holder: holder})
+	l.insure("long_window", client.Policy{ID: "old-wharf"})
+	claimant, err := client.New(client.Config{Nodes: l.Cluster.URLs(), Token: token})
+	l.check(err)
+	_, err = claimant.Ask(l.ctx, "wharf-zed", "WH-1", []byte(`{"incident":"gale"}`))
+	l.check(err)
+	_, err = l.Client.Ask(l.ctx, "old-wharf", "WH-1", []byte(`{"incident":"gale"}`))
+	l.check(err)
+	b := l.desk()
+	for _, route := range []string{"search?q=WH-1", "policies?q=wharf"} {
+		b.visit(route)
+		b.await(rows, "wharf-zed", "old-wharf")
+	}
+}
+
+func mistakesAreToldInTheDesksWords(l lab) {
+	b := l.browse(l.Info.Nodes[0].URL)
+	b.see("The claims desk")
+	b.tabTo("Sign in")
+	b.press("\rth_" + strings.Repeat("ab", 32) + "\r")
+	b.see("No policy has this holder")
+	b.eval(`document.activeElement.select()`)
+	b.press(l.Info.Token + "\r")
+	b.see("Sign out")
+
+	b.visit("policies/my-contract")
+	b.see(`No policy has the id "my-contract"`)
+	b.visit("claims?from=2025-03-04&to=2025-03-03")
+	b.see("These dates run backward")
+	b.eval(`import("/explorer/parts.js").then(parts => window.left = "Closes in " + parts.countdown(new Date(0).toJSON()).textContent)`)
+	b.await("window.left", "Closes in a moment")
+}
+
+func everyValidatorIsCounted(l lab) {
+	site, _ := l.meddle(0, func(name string, reply any) any {
+		if name == "validators" {
+			return []client.Validator{{Index: 0}, {Index: 1, Absent: true}, {Index: 2, Trouble: "its model does not answer"}, {Index: 3, Benched: true}}
+		}
+		return reply
+	})
+	b := l.browse(site + "/#/validators")
+	b.await(figuresShown, "Serving 1 of 4", "Absent 1", "Troubled 1", "Benched 1")
+	b.look("troubled")
 }
 
 const firstQueue = `document.querySelector(".queue")?.innerText`

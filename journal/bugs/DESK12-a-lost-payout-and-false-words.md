@@ -29,4 +29,4 @@ It did the same for a deductible. And `already_paid` may be owing to another los
 - The form could send the newest edition's number only when the network would not ask again. That copies the books' rule into the page, and naming the newest never gains anything.
 - The filter could always use the search. That gives 25 ids at most, before the other filters apply, so it drops matches too. `contains` may have to visit every id, where `prefix` did not. That cost was not measured.
 
-**Tests.** The API's part is in `internal/api/search_test.go` and `TestOneTrueSentenceSaysWhy`.
+**Tests.** `TestTheDeskStatesNothingFalse` has a story for each fault. The API's part is in `internal/api/search_test.go` and `TestOneTrueSentenceSaysWhy`.
