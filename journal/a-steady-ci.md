@@ -91,9 +91,12 @@ Older tests that call `synctest.Test` themselves, as in `client`, can meet the s
 The end-to-end tests need 16 cores to run side by side, so a machine with under 26 is not divided. Nor is one without `taskset`.
 `scripts/check-long` still follows on the whole machine, with its computing at low priority. We had no times for its steps, and a wrong division would refuse good commits.
 
-The aim was 15 minutes, and we have not shown it. The new layout has not been timed. From the figures in [quicker-checks](quicker-checks.md) we expect about 17 minutes, if the fuzzer of the API ends before the rest.
+The aim was 15 minutes, and we missed it. One run on 32 cores took 24 minutes, with a little other work beside it: about 15 for `scripts/check`, and 9 for `scripts/check-long`. We had expected 17.
+The swarm's tests under the race detector end last in the first part, while many cores are idle. Starting the long simulations on those cores is the next thing to try.
 
-It may not. We left the fuzzer whole, guessing that it was the shorter, and it then took 1,323 s in a run on a very busy machine. Giving each of its phases a cluster of its own is the next thing to try.
+We first left the fuzzer of the API whole, guessing that it was short, and it took 1,323 s on a very busy machine. Its two long phases now have a cluster each, and it took 690 s.
+
+Tests on real processes still need their cores. `TestSmoke` failed 2 runs of 6 when it was given a small share of a full machine, with most of its questions unfinished.
 
 **A wrong guess** was that `nice` protects CI from other work on the machine. With Linux's autogroups, it ranks processes only within one session, and each session gets an equal share of a core. It still orders CI's own lanes.
 
