@@ -68,6 +68,8 @@ func TestADeadlineEndsAReadAndAWriteThatNobodyReads(t *testing.T) {
 }
 
 func TestEachTestHasItsOwnClockAndNetwork(t *testing.T) {
+	var began time.Time
+	Run(t, "an idle one", func(*testing.T) { began = time.Now() })
 	for _, name := range []string{"first", "second"} {
 		Run(t, name, func(t *testing.T) {
 			const addr = "127.0.0.1:80"
@@ -77,7 +79,7 @@ func TestEachTestHasItsOwnClockAndNetwork(t *testing.T) {
 			_, err := Net(t).Listen(addr)
 			check(t, err)
 			time.Sleep(24 * time.Hour)
-			if now := time.Now().UTC().Format(time.DateTime); now != "2027-01-11 12:00:00" {
+			if now := time.Now(); !now.Equal(began.Add(24*time.Hour)) || now.Year() < 2027 {
 				t.Errorf("a day later it is %s", now)
 			}
 		})
