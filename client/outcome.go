@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"encoding/json"
 	"slices"
 	"strings"
 )
@@ -31,10 +32,45 @@ func OutcomeOf(answer []byte, award, paid int64, note string) Outcome {
 	switch {
 	case len(answer) == 0, isInconclusive(answer), slices.ContainsFunc(notes, func(n string) bool { return slices.Contains(unsettling, n) }):
 		return OutcomeUnresolved
+	case !slices.Contains(notes, noteAnyBeginning) && mayBeShortForADate(answer, award, paid, notes):
+		return OutcomeUnresolved
 	case paid > 0, award > 0 && !slices.Contains(notes, "outside_cover"):
 		return OutcomeAwarded
 	}
 	return OutcomeDenied
+}
+
+// noteAnyBeginning says that a result would have been paid the same wherever its loss, and those near it, began.
+const noteAnyBeginning = "any_beginning"
+
+// mayBeShortForADate reports whether a result looks like those that rules 4 paid short, with no note, because a beginning was
+// vague. That was its own beginning, which its answer gives as a span, or that of a neighbouring loss, whose payment was taken off.
+func mayBeShortForADate(answer []byte, award, paid int64, notes []string) bool {
+	return paid < award && (slices.Contains(notes, "paid_difference") || paid > 0 && hasSpanOfTime(answer))
+}
+
+func hasSpanOfTime(answer []byte) bool {
+	var fields map[string]any
+	_ = json.Unmarshal(answer, &fields) // What is no object has no span.
+	for _, value := range fields {
+		bounds, _ := value.(map[string]any)
+		if _, isTime := bounds["at_least"].(string); isTime {
+			return true
+		}
+	}
+	return false
+}
+
+// NoteToSeal completes the note of a result of rules 5 or later, which say so whenever a vague date has cost anything.
+// It adds any_beginning if the result could otherwise be taken for an older one, which left that unsaid.
+func NoteToSeal(answer []byte, award, paid int64, note string) string {
+	if paid >= award || OutcomeOf(answer, award, paid, note) != OutcomeUnresolved {
+		return note
+	}
+	if assured := strings.TrimPrefix(note+","+noteAnyBeginning, ","); OutcomeOf(answer, award, paid, assured) != OutcomeUnresolved {
+		return assured
+	}
+	return note
 }
 
 func isInconclusive(answer []byte) bool { return bytes.HasPrefix(answer, []byte(`{"inconclusive"`)) }

@@ -16,7 +16,10 @@ type ending struct {
 	want         client.Outcome
 }
 
-const someHours = `{"hours":53}`
+const (
+	someHours = `{"hours":53}`
+	byDay     = `{"began":{"at_least":"2026-01-14T10:00:00Z","at_most":"2026-01-16T11:59:59Z"},"hours":53}`
+)
 
 // endings are the ways in which a question can end. The other SDKs get them from docs/vectors.json.
 var endings = []ending{
@@ -38,6 +41,13 @@ var endings = []ending{
 	{"vaguely-dated", someHours, 100, 0, "sources_gone,beginning_in_doubt", client.OutcomeUnresolved},
 	{"a-later-incident", someHours, 0, 0, "began_after_asked", client.OutcomeUnresolved},
 	{"not-worked-out", someHours, 0, 0, "not_worked_out", client.OutcomeUnresolved},
+	{"a-day-paid-in-full", byDay, 100, 100, "", client.OutcomeAwarded},
+	{"a-day-paid-before", byDay, 100, 0, "already_paid", client.OutcomeAwarded},
+	{"a-day-at-its-limit", byDay, 100, 40, "any_beginning", client.OutcomeAwarded},
+	{"a-day-paid-short-by-rules-4", byDay, 100, 40, "", client.OutcomeUnresolved},
+	{"bounds-at-their-limit", `{"hours":{"at_least":53}}`, 100, 40, "", client.OutcomeAwarded},
+	{"topped-up", someHours, 100, 40, "paid_difference,any_beginning", client.OutcomeAwarded},
+	{"topped-up-by-rules-4", someHours, 100, 40, "paid_difference", client.OutcomeUnresolved},
 }
 
 func (e ending) result() *record.Result {
@@ -49,9 +59,15 @@ func (e ending) result() *record.Result {
 
 // Under rules 4, a day that lay across a raise of the limit from 40 was paid 40 of its award of 100, and sealed with no note.
 func TestAnOldResultThatWasPaidShortForItsDateIsUnresolved(t *testing.T) {
-	known.Bug(t, "OUTCOME1", "it is awarded")
-	const byDay = `{"began":{"at_least":"2026-01-14T10:00:00Z","at_most":"2026-01-16T11:59:59Z"},"hours":53}`
 	if q := client.Sealed(ending{name: "paid-short", answer: byDay, award: 100, paid: 40}.result()); q.Outcome != client.OutcomeUnresolved {
+		t.Errorf("it is %s", q.Outcome)
+	}
+}
+
+// Its policy had one limit all along, and 60 of that was left.
+func TestAnOldResultThatOnlyMetItsLimitIsAwarded(t *testing.T) {
+	known.Bug(t, "OUTCOME2", "it is unresolved")
+	if q := client.Sealed(ending{name: "limited", answer: byDay, award: 100, paid: 60}.result()); q.Outcome != client.OutcomeAwarded {
 		t.Errorf("it is %s", q.Outcome)
 	}
 }

@@ -40,7 +40,7 @@ behind the difference between denied and unresolved, and a lying leader cannot c
 | Let the node add it beside the proof | Simplest. | One node could tell a payer "denied" of a claim that is still open to a retry. |
 | **Derive it from the sealed answer, award, payment and notes** | Old results get one, and nothing stored changes. | The rule is written in three languages. |
 
-We chose the third. `docs/vectors.json` has 18 sealed results, one for each case, and every SDK must give their outcomes, whatever is written beside the proof.
+We chose the third. `docs/vectors.json` has 25 sealed results, one for each case, and every SDK must give their outcomes, whatever is written beside the proof.
 A new note that leaves the sum open must be added to all three SDKs, and a test fails if a ruling's note is not sorted into one kind or the other.
 
 ## Wrong guesses, and close calls
@@ -52,6 +52,7 @@ A new note that leaves the sum open must be added to all three SDKs, and a test 
 - A claim whose loss was paid before is `awarded`, with `paid` 0. Calling it denied would say that there was no loss.
 - `contract try --json` already had a key `outcome`, which holds the award as text, and scripts read it. The new outcome is under `result`.
 
-## What it cannot do
+## Results of earlier rules
 
-Rules 4 could pay less than an award because a beginning was in doubt, with no note. Those old results look the same as ones that met a limit, and are `awarded`.
+Rules 4 could pay less than an award because a beginning was in doubt, with no note. Those old results look the same as ones that met a limit.
+We first showed them all as `awarded`, which was [OUTCOME1](bugs/OUTCOME1-an-old-short-payment-is-awarded.md). They are now all `unresolved`.

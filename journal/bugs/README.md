@@ -228,6 +228,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [SITEMAP1](SITEMAP1-a-large-index-is-never-silent.md): a site that has only an index of over twelve sitemaps never gives a deadline's No
 - [MONTH1](MONTH1-a-month-between-two-dates.md): a payment is left unresolved when a site names only a month, and other sites date two losses in it
 - [OUTCOME1](OUTCOME1-an-old-short-payment-is-awarded.md): a result of rules 4 that was paid short for a doubtful date shows as awarded
+- [OUTCOME2](OUTCOME2-an-old-limited-payment-is-unresolved.md): a result of rules 4 that was rightly paid in part shows as unresolved
 - [SWEEP1](SWEEP1-an-upgrade-drops-a-departure.md): an upgrade has an unfinished sweep pass over a policy that had moved
 - [DEV1](DEV1-dev-on-a-closed-network.md): `dev` times out when it starts on a closed network
 

@@ -9,7 +9,9 @@ import (
 	"testing"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // The SDKs have their own list of the notes that leave a sum open. A new note that they lack would turn into a denial.
@@ -37,6 +39,30 @@ func TestEveryNoteOfARulingIsKnownToSettleTheSumOrNot(t *testing.T) {
 		outcome := client.OutcomeOf([]byte(`{"hours":53}`), 0, 0, note)
 		if (outcome == client.OutcomeDenied) != slices.Contains(settling, note) {
 			t.Errorf("an award of 0 with the note %s is %s; list the note here, or in every SDK", note, outcome)
+		}
+	}
+}
+
+// A record of rules 4 must give the result that was sealed then, and a later one must not be taken for it.
+func TestOnlyANewResultSaysThatItsBeginningMadeNoDifference(t *testing.T) {
+	const byDay = `{"began":{"at_least":"2026-01-14T10:00:00Z","at_most":"2026-01-16T11:59:59Z"},"hours":53}`
+	for _, c := range []struct {
+		rules      int
+		paid       int64
+		note, want string
+		outcome    client.Outcome
+	}{
+		{4, 40, "", "", client.OutcomeUnresolved},
+		{5, 40, "", "any_beginning", client.OutcomeAwarded},
+		{5, 40, "paid_difference", "paid_difference,any_beginning", client.OutcomeAwarded},
+		{5, 40, "beginning_in_doubt", "beginning_in_doubt", client.OutcomeUnresolved},
+		{5, 100, "", "", client.OutcomeAwarded},
+		{5, 0, "already_paid", "already_paid", client.OutcomeAwarded},
+	} {
+		q := &certificate.Question{Status: certificate.Final, Standing: 1, Rules: c.rules, Paid: c.paid, Note: c.note}
+		q.Rounds = []certificate.Round{{Answer: []byte(byDay), Ruling: contract.Ruling{Award: 100}}}
+		if got := client.Sealed(new(Result(q, record.Digest{}))); got.Note != c.want || got.Outcome != c.outcome {
+			t.Errorf("%+v: it is %s, with the note %q", c, got.Outcome, got.Note)
 		}
 	}
 }

@@ -97,6 +97,9 @@ func Event(id string, n *record.Notice) client.Event {
 // linkUnread is the note of a result whose last appeal did without a link that could have changed the payment.
 const linkUnread = "link_unread"
 
+// doubtsNotedFrom is the first version of the rules that notes every payment which a vague date has cut short.
+const doubtsNotedFrom = 5
+
 // Result summarises an ended question, given the digest of its encoding. It is what validators seal.
 func Result(q *certificate.Question, encoded record.Digest) record.Result {
 	result := record.Result{
@@ -109,6 +112,9 @@ func Result(q *certificate.Question, encoded record.Digest) record.Result {
 		result.Note = strings.Trim(q.Notes()+","+q.Note, ",")
 		if q.Rounds[len(q.Rounds)-1].Without != contract.NoLink {
 			result.Note = strings.Trim(result.Note+","+linkUnread, ",")
+		}
+		if q.Rules >= doubtsNotedFrom {
+			result.Note = client.NoteToSeal(result.Answer, result.Award, result.Paid, result.Note)
 		}
 	}
 	return result

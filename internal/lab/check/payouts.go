@@ -107,9 +107,8 @@ func (s *Setup) checkAward(verdict *Verdict, id string, p Policy, final traffic.
 // FinalOf returns the answer that stands on a question which has one, as a client would see it.
 func FinalOf(q *certificate.Question) traffic.Final {
 	r := q.Outcome()
-	return traffic.Final{
-		Answer: r.Answer, Ranges: r.Ranges, Award: r.Ruling.Award, Outcome: client.OutcomeOf(r.Answer, r.Ruling.Award, q.Paid, q.Notes()+","+q.Note),
-	}
+	note := client.NoteToSeal(r.Answer, r.Ruling.Award, q.Paid, q.Notes()+","+q.Note)
+	return traffic.Final{Answer: r.Answer, Ranges: r.Ranges, Award: r.Ruling.Award, Outcome: client.OutcomeOf(r.Answer, r.Ruling.Award, q.Paid, note)}
 }
 
 // hoursOf has each example's hours clause: two losses that began within so long of each other are never both paid.

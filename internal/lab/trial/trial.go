@@ -194,7 +194,7 @@ func (s *seat) settle(state []byte) (err error) {
 		o.outcome = strconv.FormatInt(o.Award, 10)
 		_, o.Paid, err = s.asked.Settle(state, s.own, o.Award)
 	}
-	o.Outcome = client.OutcomeOf(o.Answer, o.Award, o.Paid, o.Note)
+	o.Outcome = client.OutcomeOf(o.Answer, o.Award, o.Paid, client.NoteToSeal(o.Answer, o.Award, o.Paid, o.Note))
 	return err
 }
 

@@ -40,11 +40,16 @@ const unsettling = [
   "too_early",
 ];
 
+const isSpanOfTime = (value: unknown) => typeof (value as { at_least?: unknown } | null)?.at_least === "string";
+
 /** Returns the outcome of a final answer, from what was sealed. */
 export function outcomeOf(answer: unknown, award: number | bigint, paid: number | bigint, note = ""): Outcome {
   const notes = note.split(",");
   if (!answer || Object.hasOwn(answer, "inconclusive") || notes.some((n) => unsettling.includes(n)))
     return "unresolved";
+  // Rules 4 could pay short for a vague date, and seal no note of that. Later rules say when they have not.
+  const mayBeShort = notes.includes("paid_difference") || (paid > 0 && Object.values(answer).some(isSpanOfTime));
+  if (paid < award && mayBeShort && !notes.includes("any_beginning")) return "unresolved";
   return paid > 0 || (award > 0 && !notes.includes("outside_cover")) ? "awarded" : "denied";
 }
 
