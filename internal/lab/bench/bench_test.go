@@ -348,7 +348,8 @@ func TestSaysWhenTheLabWasTheLimit(t *testing.T) {
 		t.Error(notes)
 	}
 	robbed := &Part{Shard: 3}
-	robbed.Usage.MachineBusy, robbed.Usage.MachineStolen = machineTime{User: 5, Steal: 3, Idle: 4}.sharesSince(machineTime{User: 1, Steal: 1})
+	machine := machineTime{CPUStat: procfs.CPUStat{User: 5, Steal: 3, Idle: 4}}.since(machineTime{CPUStat: procfs.CPUStat{User: 1, Steal: 1}})
+	robbed.Usage.MachineBusy, robbed.Usage.MachineStolen = machine["machine_busy"], machine["machine_stolen"]
 	if notes := strings.Join(limits([]*Part{{}, robbed}), "\n"); !strings.Contains(notes, "60% busy") || !strings.Contains(notes, "on shard 3: it gave 20%") {
 		t.Error(notes)
 	}

@@ -72,15 +72,16 @@ func (m *meter) follow(ctx context.Context, node *cluster.Node) {
 			continue
 		}
 		if elapsed := time.Since(then); before != nil && now[started] == before[started] && elapsed > report.Step/2 {
-			m.add(at, now.since(before, elapsed))
+			m.add(at, node.Index, now.since(before, elapsed))
 		}
 		before, then = now, time.Now()
 	}
 }
 
-func (m *meter) add(at time.Duration, figures map[string]float64) {
+func (m *meter) add(at time.Duration, validator int, figures map[string]float64) {
 	for name, value := range figures {
 		figures[name] = float64(float32(value)) // which packs in half the room
 	}
-	m.write(func(*logbook) { m.readings = append(m.readings, report.Reading{At: at, Figures: figures}) })
+	reading := report.Reading{At: at, Source: report.Source{Machine: m.Shard, Validator: validator}, Figures: figures}
+	m.write(func(*logbook) { m.readings = append(m.readings, reading) })
 }

@@ -89,13 +89,14 @@ func (m *meter) run(ctx context.Context, l *load, payers *receivers) {
 			arriving = false
 			elapsed := m.now().Seconds()
 			m.used.ValidatorCores, m.used.WorldCores, m.used.LoadCores = m.seconds.ValidatorCores/elapsed, m.seconds.WorldCores/elapsed, m.seconds.LoadCores/elapsed
-			m.used.MachineBusy, m.used.MachineStolen = readMachineTime().sharesSince(atStart)
+			machine := readMachineTime().since(atStart)
+			m.used.MachineBusy, m.used.MachineStolen = machine["machine_busy"], machine["machine_stolen"]
 			for _, f := range m.each {
 				f.Cores = f.seconds / elapsed
 			}
 		}
 		if tick%report.Step == 0 {
-			m.add(tick, readMachine())
+			m.add(tick, report.WholeMachine, readMachine())
 		}
 		if m.bare() {
 			m.enter(ctx)
@@ -106,17 +107,17 @@ func (m *meter) run(ctx context.Context, l *load, payers *receivers) {
 	}
 }
 
-// machineReader returns a function that says what the lab itself has used since it was last called.
+// machineReader returns a function that says what the machine and the lab itself have used since it was last called.
 func (m *meter) machineReader() func() map[string]float64 {
-	before, then, earlier := m.seconds, time.Now(), readMachineTime()
+	before, earlier := m.seconds, readMachineTime()
 	return func() map[string]float64 {
 		machine := readMachineTime()
-		elapsed := max(time.Since(then), meterEvery).Seconds()
-		figures := map[string]float64{
-			"world_cores": (m.seconds.WorldCores - before.WorldCores) / elapsed, "load_cores": (m.seconds.LoadCores - before.LoadCores) / elapsed,
-		}
-		figures["machine_busy"], figures["machine_stolen"] = machine.sharesSince(earlier)
-		before, then, earlier = m.seconds, time.Now(), machine
+		elapsed := max(machine.at.Sub(earlier.at), meterEvery).Seconds()
+		world, load := (m.seconds.WorldCores-before.WorldCores)/elapsed, (m.seconds.LoadCores-before.LoadCores)/elapsed
+		validators := (m.seconds.ValidatorCores - before.ValidatorCores) / elapsed
+		figures := machine.since(earlier)
+		figures["world_cores"], figures["load_cores"], figures["other_cores"] = world, load, max(0, figures["machine_cores"]-validators-world-load)
+		before, earlier = m.seconds, machine
 		return figures
 	}
 }

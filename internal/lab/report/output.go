@@ -145,15 +145,16 @@ func (r *Report) Print(w io.Writer) {
 			fmt.Fprintf(table, "  %s\t%s\t\n", n.Key, show(n.Value))
 		}
 	}
-	fmt.Fprint(table, "\n  where the time goes\tmean\tslowest 1%\n")
+	fmt.Fprint(table, "\n  where the time goes\tmean\ttypical\tslowest 1%\n")
 	for _, p := range r.Phases {
-		fmt.Fprintf(table, "  %s\t%.2f s\t%.2f s\n", p.Name, p.Mean, p.Slowest)
+		fmt.Fprintf(table, "  %s\t%.2f s\t%.2f s\t%.2f s\n", p.Name, p.Mean, p.Typical, p.Slowest)
 	}
 	table.Flush()
 	if r.Cores.Of > 0 {
 		printStretches(w, r.Steps)
 		fmt.Fprintf(w, "\nFigures of validators and machines are medians, with the most in brackets.\nA validator used %.2f (%.2f) cores, and %.0f (%.0f) MB at its peak.\n",
 			r.Cores.Median, r.Cores.Most, r.PeakRSSMB.Median, r.PeakRSSMB.Most)
+		r.Tails.print(w)
 	}
 	printStretches(w, r.Stretches)
 	fmt.Fprintf(w, "\nrecord_digest %s\n", r.RecordDigest)

@@ -97,6 +97,7 @@ type Report struct {
 
 	Cores     Spread `json:"cores,omitzero"`
 	PeakRSSMB Spread `json:"peak_rss_mb,omitzero"`
+	Tails     Tails  `json:"tails,omitzero"`
 
 	RecordDigest string `json:"record_digest"`
 
@@ -125,10 +126,11 @@ type Class struct {
 	UncontestedUndetermined int    `json:"uncontested_undetermined"`
 }
 
-// A Phase is the mean time in one step, of all questions that ended and of the slowest 1% of them.
+// A Phase is the mean time in one step, of all questions that ended, of the tenth whose waits are nearest the median, and of the slowest 1%.
 type Phase struct {
 	Name    string  `json:"name"`
 	Mean    float64 `json:"mean_s"`
+	Typical float64 `json:"typical_mean_s"`
 	Slowest float64 `json:"slowest_mean_s"`
 }
 
@@ -173,6 +175,9 @@ func New(run Run) *Report {
 	r.countWork(rows, run)
 	r.Steps = r.steps(run.Readings)
 	r.StepSeconds, r.LoopGain, r.StolenShare = whileLoaded(r.Steps, "step_seconds"), loopGain(r.Steps), whileLoaded(r.Steps, "machine_stolen")
+	if run.Cost != nil {
+		r.Tails = tailsOf(run.Readings, s.Duration)
+	}
 	r.Missed = r.missed()
 	return r
 }
@@ -339,6 +344,7 @@ func phasesOf(rows []row) []Phase {
 		phases = append(phases, Phase{Name: name})
 	}
 	slow, slowest := *waits.at(0.99), 0
+	low, high, typical := *waits.at(0.45), *waits.at(0.55), 0
 	for i := range rows {
 		wait, ok := timed(&rows[i])
 		if !ok {
@@ -348,13 +354,16 @@ func phasesOf(rows []row) []Phase {
 		for _, spent := range rows[i].Votes.Phases {
 			outside -= spent
 		}
-		slowest += isSlow
+		isTypical := count(low <= wait.Seconds() && wait.Seconds() <= high)
+		slowest, typical = slowest+isSlow, typical+isTypical
 		for p, spent := range append([]time.Duration{outside}, rows[i].Votes.Phases[:]...) {
 			phases[p].Mean += spent.Seconds() / float64(len(waits))
+			phases[p].Typical += spent.Seconds() * float64(isTypical)
 			phases[p].Slowest += spent.Seconds() * float64(isSlow)
 		}
 	}
 	for p := range phases {
+		phases[p].Typical /= float64(typical)
 		phases[p].Slowest /= float64(slowest)
 	}
 	return phases

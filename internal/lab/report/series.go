@@ -14,14 +14,25 @@ const Step = 5 * time.Second
 // A Reading is how one validator or machine fared in the step that ends at a time.
 type Reading struct {
 	At      time.Duration
+	Source  Source
 	Figures map[string]float64
 }
+
+// A Source is the validator or machine that a reading is of.
+type Source struct {
+	Machine   int `json:"machine"`
+	Validator int `json:"validator"`
+}
+
+// WholeMachine stands in place of a validator's number in a machine's own reading.
+const WholeMachine = -1
 
 // A Spread is how one figure differs among the validators or machines that gave it.
 type Spread struct {
 	Of     int     `json:"of"`
 	Least  float64 `json:"least"`
 	Median float64 `json:"median"`
+	Ninety float64 `json:"p90"`
 	Most   float64 `json:"most"`
 }
 
@@ -30,7 +41,7 @@ func spreadOf(values []float64) Spread {
 		return Spread{}
 	}
 	slices.Sort(values)
-	return Spread{len(values), values[0], values[len(values)/2], values[len(values)-1]}
+	return Spread{len(values), values[0], values[len(values)/2], values[len(values)*9/10], values[len(values)-1]}
 }
 
 // A Stretch is a part of a run. Its waits and seats are those of the questions that were sent in it, and not refused.
