@@ -55,7 +55,7 @@ func tailsOf(readings []Reading, until time.Duration) Tails {
 func meansOf(readings []Reading, until time.Duration) map[Source]map[string]float64 {
 	means, counts := map[Source]map[string]float64{}, map[Source]map[string]float64{}
 	for _, r := range readings {
-		if r.At > until {
+		if r.At <= 0 || r.At > until {
 			continue
 		}
 		if means[r.Source] == nil {

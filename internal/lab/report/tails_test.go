@@ -12,6 +12,7 @@ func TestTailsNameTheSlowestValidatorAndItsMachine(t *testing.T) {
 	}
 	for v := range 20 {
 		from := Source{Machine: v % 2, Validator: v}
+		add(0, from, slowness, 500) // before the first question
 		add(Step, from, slowness, float64(v))
 		add(2*Step, from, slowness, float64(v+2))
 		add(3*Step, from, slowness, float64(1000-v)) // after the last question arrived
