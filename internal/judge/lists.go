@@ -108,7 +108,7 @@ const maxAppeals, maxListed = 1 << 12, 64
 func (j *Judge) noteListed(t *task, e source.Entry) {
 	key := appeal{t.Asker.ID, t.Stage}
 	listed, _ := j.listed.Get(key)
-	if t.Appeal && !e.Nameless && len(listed) < maxListed && !slices.Contains(listed, e.URL) {
+	if t.Appeal && !t.isForeseen() && !e.Nameless && len(listed) < maxListed && !slices.Contains(listed, e.URL) {
 		j.listed.Add(key, append(listed, strings.Clone(e.URL)))
 	}
 }

@@ -60,6 +60,8 @@ type stage struct {
 	disk    map[record.Commitment]*judge.Grounds
 	duties  []kernel.Duty // for the next block
 	out     strings.Builder
+
+	foreseen []kernel.Duty // just after that block
 }
 
 func newStage(template string, slots int) *stage {
@@ -110,7 +112,8 @@ func short(url string) string {
 func (s *stage) advance(d time.Duration) {
 	for range d / step {
 		s.judge.OnDuties(s.now(), s.hallClock(), s.duties)
-		s.duties = nil
+		s.judge.OnForeseen(s.now(), s.foreseen)
+		s.duties, s.foreseen = nil, nil
 		for s.take(s.judge.Ready()) {
 		}
 		s.clock += step
@@ -131,6 +134,9 @@ func (s *stage) take(work judge.Work) (more bool) {
 			due = s.clock + step
 		}
 		read, s.calls[due] = append(read, describe(c)), append(s.calls[due], c)
+	}
+	for _, hearing := range work.Renumbered {
+		s.printf("h%d takes over the bill of a foreseen hearing", hearing.To)
 	}
 	s.list("fetch", fetched)
 	s.list("ask", read)

@@ -31,7 +31,8 @@ import (
 //	model up | down | busy | rejects | babbles
 //	slip ADDRESS=TEXT   the next reading of that page goes so; "slip judgment" turns the next judgment round
 //	slow ADDRESS   its next reading takes five seconds
-//	sit H [place=kessa] [app=NAME] [ago=TIME] [thrifty] [spare] [appeal[=N]] [repeat] [links=(ADDRESS,…)] [due=TIME] [relied=(ADDRESS,…)] [after=H offered=(CAUSE,…)]
+//	sit H [place=kessa] [app=NAME] [question=N] [ago=TIME] [thrifty] [spare] [appeal[=N]] [repeat] [links=(ADDRESS,…)] [due=TIME] [relied=(ADDRESS,…)] [after=H offered=(CAUSE,…)]
+//	foresee H [as for sit]   the hearing of an appeal has no number yet
 //	again H, reveal H, explain H says=PAGE, release H, restart [emptied], hogs, advance TIME, quietly TIME
 //
 // Hearings are h1, h2 and so on. It is the 20th of the month. Time passes only with advance.
@@ -106,6 +107,12 @@ func (s *stage) run(t *testing.T, c command) {
 		s.slips[c.subject()] = c.text(c.subject(), "")
 	case "slow":
 		s.slow = c.subject()
+	case "foresee":
+		m := s.matter(c)
+		if m.Appeal {
+			m.Hearing = 0
+		}
+		s.foreseen = append(s.foreseen, kernel.Duty{Kind: kernel.Sit, Matter: m})
 	case "sit":
 		s.matters[hearing(c.subject())] = s.matter(c)
 		fallthrough
@@ -197,6 +204,7 @@ func (s *stage) matter(c command) *kernel.Matter {
 	for _, address := range c.values("relied") {
 		m.Relied = append(m.Relied, long(address))
 	}
+	m.Asker.ID[0] = byte(c.number("question", 0))
 	if m.Appeal {
 		m.Stage = c.number("appeal", 1)
 	}

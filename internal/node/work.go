@@ -112,6 +112,15 @@ func (n *node) assign(now certificate.Moment, duties []kernel.Duty) {
 	n.desk.Assign(now.Clock, duties)
 }
 
+// foresee has the judge begin on seats to which the log is about to call it. Any goroutine may call it.
+//
+//lint:ignore U1000 the floods that use it come next
+func (n *node) foresee(duties []kernel.Duty) {
+	if len(duties) > 0 && n.working.Load() != nil {
+		n.desk.Foresee(duties)
+	}
+}
+
 func (n *node) sign(roots ...record.Link) {
 	if n.post.share == (seal.Secret{}) {
 		return

@@ -202,3 +202,18 @@ func BenchmarkSettle(b *testing.B) {
 		m.Settle(everyone, liars)
 	}
 }
+
+func TestARevealReportsWhatWasSpentBeforeItsHearingHadANumber(t *testing.T) {
+	const foreseen = 1 << 63
+	tab, now := NewTab(), time.Unix(1e9, 0)
+	tab.Begin(foreseen)
+	tab.Renumber(foreseen, 1)
+	tab.Begin(1)
+	tab.Spend(now, 7, foreseen, "app", in(100))
+	tab.Spend(now, 7, 1, "app", in(20))
+	records := record.Records{Reveals: []record.Reveal{{Hearing: 1}}}
+	tab.Report(now, &records)
+	if got := records.Reveals[0].Tokens; got != in(120) {
+		t.Errorf("it reports %+v", got)
+	}
+}

@@ -28,6 +28,7 @@ type Tab struct {
 type seat struct {
 	spent        record.Tokens
 	begun, ended uint64
+	formerly     record.HearingID // see [Tab.Renumber]
 }
 
 // expected allows for the calls that are still under way, since a seat votes as soon as it has heard enough.
@@ -51,10 +52,17 @@ func (t *Tab) Begin(hearing record.HearingID) {
 	t.hearings.Add(hearing, s)
 }
 
+// Renumber has a hearing's reveal report the calls that were begun under another number too.
+func (t *Tab) Renumber(from, to record.HearingID) {
+	s, _ := t.hearings.Peek(to)
+	s.formerly = from
+	t.hearings.Add(to, s)
+}
+
 // Spend counts a call that has ended, whatever came of it. The clock is the network's.
 func (t *Tab) Spend(now time.Time, clock time.Duration, hearing record.HearingID, payer string, spent record.Tokens) {
 	if s, awaited := t.hearings.Peek(hearing); awaited {
-		t.hearings.Add(hearing, seat{s.spent.Plus(spent), s.begun, s.ended + 1})
+		t.hearings.Add(hearing, seat{s.spent.Plus(spent), s.begun, s.ended + 1, s.formerly})
 	}
 	if payer == "" || spent.Sum() == 0 {
 		return
@@ -80,6 +88,10 @@ func (t *Tab) Report(now time.Time, records *record.Records) {
 		reveal := &records.Reveals[i]
 		s, _ := t.hearings.Peek(reveal.Hearing)
 		reveal.Tokens = s.expected()
+		if early, _ := t.hearings.Peek(s.formerly); s.formerly != 0 {
+			reveal.Tokens = reveal.Tokens.Plus(early.expected())
+			t.hearings.Remove(s.formerly)
+		}
 		t.hearings.Remove(reveal.Hearing)
 	}
 	if waited := now.Sub(t.owedAt); waited < ReportEvery || waited < 2*ReportEvery && records.Len() == 0 {

@@ -107,6 +107,11 @@ func (d *Desk) Assign(clock certificate.Clock, duties []kernel.Duty) {
 	})
 }
 
+// Foresee is [judge.Judge.OnForeseen].
+func (d *Desk) Foresee(duties []kernel.Duty) {
+	d.post(func(now time.Time) { d.judge.OnForeseen(now, duties) })
+}
+
 // DropTasks is [judge.Judge.DropTasks].
 func (d *Desk) DropTasks() { d.post(func(time.Time) { d.judge.DropTasks() }) }
 
@@ -163,6 +168,9 @@ func (d *Desk) Run(ctx context.Context) {
 			return // Errands that failed because we are stopping are no news for the log.
 		}
 		work := d.judge.Ready()
+		for _, hearing := range work.Renumbered {
+			d.tab.Renumber(hearing.From, hearing.To)
+		}
 		d.tab.Report(time.Now(), &work.Records)
 		d.begin(ctx, work)
 		work.WakeAt = cmp.Or(work.WakeAt, d.tab.Due()) // A judge that is at work wakes sooner.

@@ -1,0 +1,33 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/kernel"
+)
+
+// A foreseen duty is one that a validator learns of from a flood, before the log calls it.
+type foreseen struct {
+	duty kernel.Duty
+	at   time.Duration
+}
+
+// foresee has a flood reach the validators of some duties at a time, or at the next turn if that is later.
+// It is for the goroutine that applies blocks, or for the time between turns.
+//
+//lint:ignore U1000 the floods that use it come next
+func (sim *simulation) foresee(at time.Duration, duties []kernel.Duty) {
+	for _, duty := range duties {
+		sim.foreseen = append(sim.foreseen, foreseen{duty, at})
+	}
+}
+
+// deliverForeseen comes between turns. A flood reaches only those who are in step with the log, and a liar has no use for it.
+func (sim *simulation) deliverForeseen(now time.Duration) {
+	for _, f := range sim.foreseen {
+		if v := sim.validators[f.duty.To]; v.judge != nil && v.liar == nil && sim.clients.current(v.self) {
+			v.results.add(max(f.at, now), result{foreseen: &f.duty})
+		}
+	}
+	sim.foreseen = nil
+}
