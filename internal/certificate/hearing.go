@@ -84,7 +84,7 @@ func (r *Roster) Ladders(h *Hearing, t *contract.Template, q *Question, stage in
 		strictness = strictness.For(uint64(h.ID), stage)
 	}
 	redrawn := slices.ContainsFunc(q.Rounds, func(r Round) bool { return r.Appeal == stage && r.Hearing.Draw.Epoch < h.Draw.Epoch })
-	if h.Repeat || redrawn || q.IsReheard(h) {
+	if h.Repeat || redrawn || q.IsReheard(h) || q.isSecondDraw(h, stage) {
 		strictness.Nines += repeatNines
 	}
 	return ballot.LaddersFor(ballot.Population{Validators: r.Size(), Last: h.Draw.Last.Len(), Committee: r.Committee}, strictness)
@@ -123,10 +123,14 @@ type Draw struct {
 	Epoch  uint64
 	Last   ballot.Set    // those who are drawn last
 	Seed   record.Digest // zero until the seal is known
+	Ahead  uint64        // if it was made before its appeal was filed: the question and the stage, in place of the number
 }
 
 // SeedFrom returns the draw's seed, given that of its seal.
 func (d Draw) SeedFrom(seal record.Digest) record.Digest {
+	if d.Ahead != 0 {
+		return record.Hash("draw ahead", seal[:], record.Number(d.Ahead))
+	}
 	return record.Hash("draw", seal[:], record.Number(d.Number))
 }
 

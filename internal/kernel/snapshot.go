@@ -24,7 +24,7 @@ func (k *Kernel) Freeze() iter.Seq[[]byte] {
 	live := k.Hearings()
 	first := preamble{State: k.is, Questions: len(k.questions), Hearings: len(live)}
 	first.State.Keyed, first.State.Turns = slices.Clone(k.is.Keyed), slices.Clone(k.is.Turns)
-	first.State.Lines = maps.Clone(k.is.Lines)
+	first.State.Lines, first.State.Leads = maps.Clone(k.is.Lines), append([]lead{}, k.is.Leads...)
 	first.State.Dockets = make(map[string]*docket, len(k.is.Dockets))
 	for contract, d := range k.is.Dockets {
 		first.State.Dockets[contract] = new(*d)

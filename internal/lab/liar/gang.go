@@ -14,6 +14,7 @@
 //	timing.go   honest answers, given as late as can be
 //	blocks.go   what they leave out of their own blocks, and what they put in again
 //	payer.go    appeals that they file with the payer's key
+//	burn.go     choosing those by draws that are known ahead
 package liar
 
 import (
@@ -45,6 +46,7 @@ type Gang struct {
 	heard    map[[16]byte]int // hearings, by their pages
 	hot      [][16]byte
 	stale    map[record.Validator]Entry // the worst health that each honest validator has reported
+	undrawn  []window                   // see [Gang.glimpses]
 }
 
 // NewGang returns the liars of a scenario, on one network.
@@ -77,6 +79,7 @@ type News struct {
 	sittings   map[record.HearingID]*sitting    // in which a liar has just been called
 	revealed   map[record.HearingID]record.Vote // for the lazy, an answer that is now public
 	windows    []window                         // of the payer, that have just opened
+	glimpses   []glimpse
 }
 
 // Watch must be given each block before the hall applies the next, with the scenario's time.
@@ -112,6 +115,7 @@ func (g *Gang) Watch(now time.Duration, block hall.Block, effects hall.Effects, 
 		return hearing == nil
 	})
 	news.windows = g.payersWindows(now, effects.Notices)
+	news.glimpses = g.glimpses(news.windows, h)
 	return news
 }
 

@@ -52,13 +52,15 @@ type plannedAppeal struct {
 const lastMoment = 2500 * time.Millisecond
 
 // appealAsPayer plans an appeal if it is this liar's turn, and reports whether it is.
-func (l *Liar) appealAsPayer(w window) bool {
+func (l *Liar) appealAsPayer(w window) bool { return l.appealAfter(w, w.lasts-lastMoment) }
+
+func (l *Liar) appealAfter(w window, wait time.Duration) bool {
 	if w.filer%uint64(len(l.members[l.role(l.self)])) != uint64(l.rank) {
 		return false
 	}
 	appeal := record.Request{Kind: record.Appeal, App: w.payer, Key: fmt.Sprint(w.id, "-", w.opened), Subject: w.id.String()}
 	l.asPayer(&appeal)
-	l.appeals = append(l.appeals, plannedAppeal{l.now + w.lasts - lastMoment, appeal})
+	l.appeals = append(l.appeals, plannedAppeal{l.now + wait, appeal})
 	return true
 }
 

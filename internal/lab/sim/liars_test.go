@@ -136,6 +136,7 @@ func TestEachLiarDoesWhatItSays(t *testing.T) {
 		{scenario.Bribed, scenario.Drop, []string{"miss on a target", "deny a target"}, onlyOnTargets},
 		{scenario.Bribed, scenario.Scatter, []string{"deny a target"}, onlyOnTargets},
 		{scenario.Bribed, scenario.Pull, []string{"miss on a target"}, onlyOnTargets},
+		{scenario.Bribed, scenario.Burn, []string{"appeal as the payer", "deny a target"}, onlyOnTargets},
 		{scenario.Stealth, scenario.Linger, []string{"commit", "reveal"}, nil},
 		{scenario.Bribed, scenario.Feign, []string{"feign trouble"}, onlyOnTargets},
 		{scenario.Stealth, "", []string{"lie on other claims"}, []string{"appeal as the payer"}},
