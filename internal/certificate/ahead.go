@@ -14,7 +14,8 @@ import (
 // divided among the stages already. To use up an unwelcome draw is only to have the question heard by it. What the liars do gain
 // is time in which to bribe or flood the seats, and [LongestLead] bounds that.
 //
-// An appeal that comes later, or in another epoch, is drawn afresh. That is a second draw for its stage, so it has a repeat's bars.
+// An appeal that comes later, or in another epoch, is drawn afresh, and so is a review, which nobody is there to flood. That is
+// a second draw for its stage, so it has a repeat's bars.
 
 // LongestLead is the most time for which an appeal's seats may be known before it is called. Under a longer window, none is drawn ahead.
 const LongestLead = 10 * time.Second
@@ -35,7 +36,7 @@ func (q *Question) hasLead(appeal int, called uint64) bool {
 // Ahead returns the [Draw.Ahead] of the present stage, if it may be drawn ahead when it is called at a moment, or else 0.
 func (q *Question) Ahead(called Moment) uint64 {
 	stage := q.Stage()
-	if !q.hasLead(stage, called.Height) || called.Age(q.StageBefore(stage)) > LongestLead {
+	if !q.hasLead(stage, called.Height) || q.InReview() || called.Age(q.StageBefore(stage)) > LongestLead {
 		return 0
 	}
 	digest := record.Hash("stage", q.ID[:], record.Number(uint64(stage)))

@@ -51,7 +51,8 @@ func (k *View) drawnAhead(q *certificate.Question, called certificate.Moment) (d
 	return d, true
 }
 
-// drawFor returns the draw for the first hearing of a question's present stage.
+// drawFor returns the draw for the first hearing of a question's present stage. A party's appeal comes before
+// its block's moves, so steering sees one that has its draw at once. A review may come after them, and is touched by its seal.
 func (k *Kernel) drawFor(q *certificate.Question) certificate.Draw {
 	d, ok := k.drawnAhead(q, k.is.Now)
 	if !ok {
