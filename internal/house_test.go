@@ -18,7 +18,8 @@ const module = "github.com/tallyhall/tallyhall/"
 // mayKnow is the table of packages in docs/ARCHITECTURE.md: what each may import
 // from this module, besides its own subpackages. The longest matching name applies.
 var mayKnow = map[string]string{
-	"record":         "",
+	"record":         "signatures",
+	"signatures":     "",
 	"rules/ruling":   "",
 	"contract":       "rules/ruling web/dfa web/source web/selector web/notation rules/payout prefetch",
 	"ballot":         "",
@@ -47,7 +48,7 @@ var mayKnow = map[string]string{
 	"seal":           "record",
 	"epoch":          "record hall seal strictjson",
 	"store/pebblefs": "durable",
-	"order":          "durable store/pebblefs turns",
+	"order":          "durable signatures store/pebblefs turns",
 	"store":          "record durable",
 	"client":         "record seal",
 	"cli/explain":    "client",
@@ -72,7 +73,7 @@ var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios", "pro
 
 // Pure packages give the same output for the same input, on every node and in
 // the simulator.
-var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/legacy", "rules/payout", "rules/ledger", "rules/ruling", "evidence", "prefetch"}
+var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/legacy", "rules/payout", "rules/ledger", "rules/ruling", "evidence", "prefetch", "signatures", "signatures/lanes"}
 
 func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
 	eachFile(t, func(pkg, name string, file *ast.File) {

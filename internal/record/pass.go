@@ -7,7 +7,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/tallyhall/tallyhall/internal/signatures"
 )
 
 // A Pass shows one validator that its bearer holds a signed [Call], and is no good at any other.
@@ -38,14 +39,14 @@ func (c Call) PassTo(v Validator) *Pass {
 
 // Genuine reports whether the pass was made for v, from a call that the holder of its key signed for network.
 func (p *Pass) Genuine(network Network, v Validator) bool {
-	key, r := expand(p.Call.Key), readPoint(p.Call.Signature)
-	if key == nil || r == nil {
+	key, r := readPoint(p.Call.Key), readPoint(p.Call.Signature)
+	if !SoundKey(p.Call.Key) || r == nil {
 		return false
 	}
 	call, message := p.Call.message(network), p.Call.passMessage(v)
-	public := curve.NewEdwardsPoint().Mul(&key.point, widely(p.Call.Signature, p.Call.Key, call[:]))
+	public := curve.NewEdwardsPoint().Mul(key, widely(p.Call.Signature, p.Call.Key, call[:]))
 	public.MulByCofactor(public.Add(public, r))
-	return !public.IsIdentity() && voi.VerifyWithOptions(must(public.MarshalBinary()), message[:], p.Signature, zip215)
+	return !public.IsIdentity() && signatures.Claim{Key: must(public.MarshalBinary()), Message: message[:], Signature: p.Signature}.GenuineOnce()
 }
 
 func (c *Call) passMessage(v Validator) Digest { return Hash("pass", c.Signature, c.Key, Number(v)) }

@@ -3,47 +3,14 @@ package record
 import (
 	"crypto/ed25519"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-	"github.com/oasisprotocol/curve25519-voi/curve"
-	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"github.com/tallyhall/tallyhall/internal/signatures"
 )
-
-// Ed25519 leaves some signatures open to dispute, and a signer can make one on
-// purpose. Under the rules of ZIP 215, checking one alone and checking it among
-// others give the same answer, so nodes agree however they group their work.
-var zip215 = &voi.Options{Verify: voi.VerifyOptionsZIP_215}
-
-// expanded spares decoding the same few keys again and again. It holds nil for
-// a key that is not sound.
-var expanded = must(lru.New[[ed25519.PublicKeySize]byte, *soundKey](4096))
-
-type soundKey struct {
-	point  curve.EdwardsPoint
-	tables *voi.ExpandedPublicKey
-}
 
 // SoundKey reports whether key is a point of the curve, and not one of the few
 // for which anybody can sign. Nothing counts as signed by any other key.
-func SoundKey(key ed25519.PublicKey) bool { return expand(key) != nil }
+func SoundKey(key ed25519.PublicKey) bool { return signatures.SoundKey(key) }
 
-func expand(key ed25519.PublicKey) *soundKey {
-	if len(key) != ed25519.PublicKeySize {
-		return nil
-	}
-	encoded := curve.CompressedEdwardsY(key)
-	known, ok := expanded.Get(encoded)
-	if ok {
-		return known
-	}
-	var point curve.EdwardsPoint
-	if _, err := point.SetCompressedY(&encoded); err == nil && !point.IsSmallOrder() {
-		known = &soundKey{point, must(voi.NewExpandedPublicKey(voi.PublicKey(key)))}
-	}
-	expanded.Add(encoded, known)
-	return known
-}
-
-// A Signing is a signature that is yet to be checked. The zero value is forged.
+// A Signing is a signature of a digest that is yet to be checked. The zero value is forged.
 type Signing struct {
 	key       ed25519.PublicKey
 	message   Digest
@@ -55,10 +22,20 @@ func NewSigning(key ed25519.PublicKey, message Digest, signature []byte) Signing
 	return Signing{key, message, signature}
 }
 
+func (s *Signing) claim() signatures.Claim {
+	return signatures.Claim{Key: s.key, Message: s.message[:], Signature: s.signature}
+}
+
 // Genuine reports whether the holder of the key signed the message.
-func (s Signing) Genuine() bool {
-	key := expand(s.key)
-	return key != nil && voi.VerifyExpandedWithOptions(key.tables, s.message[:], s.signature, zip215)
+func (s Signing) Genuine() bool { return s.claim().Genuine() }
+
+// Genuine is [Signing.Genuine] for each, at a small part of the cost.
+func Genuine(signings []Signing) []bool {
+	claims := make([]signatures.Claim, len(signings))
+	for i := range signings {
+		claims[i] = signings[i].claim()
+	}
+	return signatures.Genuine(claims)
 }
 
 // Signed reports whether the holder of key signed a digest.

@@ -1,95 +1,115 @@
-package record
+package signatures
 
 import (
 	"crypto/ed25519"
 	"crypto/sha512"
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"github.com/tallyhall/tallyhall/internal/signatures/lanes"
 )
 
-func signings(n int) (all []Signing) {
+func keyOf(b byte) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(slices.Repeat([]byte{b}, ed25519.SeedSize))
+}
+
+// holdTogether reports whether well-formed claims pass as a group, and fails if the two ways of summing differ on that.
+func holdTogether(t *testing.T, claims []Claim) bool {
+	t.Helper()
+	equations := make([]equation, len(claims))
+	for i := range claims {
+		if !equations[i].read(&claims[i]) {
+			t.Fatalf("signature %d is malformed", i)
+		}
+	}
+	terms := weigh(equations)
+	holds := sumIsSmall(terms)
+	if lanes.Available && lanes.SumIsSmall(terms) != holds {
+		t.Fatalf("the library says %v of %d signatures, and the lanes do not", holds, len(claims))
+	}
+	return holds
+}
+
+func claims(n int) (all []Claim) {
 	for i := range n {
-		key, message := keyOf(byte(i)), Hash("test", Number(i))
-		all = append(all, Signing{key.Public().(ed25519.PublicKey), message, ed25519.Sign(key, message[:])})
+		key, message := keyOf(byte(i)), fmt.Append(nil, "message ", i)
+		all = append(all, Claim{key.Public().(ed25519.PublicKey), message, ed25519.Sign(key, message)})
 	}
 	return all
 }
 
 // disputed returns a signature whose R has a part of small order. Without the
 // cofactor it fails alone, and passes in a group one time in eight.
-func disputed() Signing {
+func disputed() Claim {
 	secret, nonce := scalar.NewFromUint64(7), scalar.NewFromUint64(11)
 	var a, r curve.EdwardsPoint
 	a.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, secret)
 	r.Add(r.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, nonce), curve.EIGHT_TORSION[1])
-	key, commitment, message := must(a.MarshalBinary()), must(r.MarshalBinary()), Digest{1}
-	hash := sha512.Sum512(slices.Concat(commitment, key, message[:]))
+	key, commitment, message := must(a.MarshalBinary()), must(r.MarshalBinary()), []byte{1, 0}
+	hash := sha512.Sum512(slices.Concat(commitment, key, message))
 	s := must(scalar.NewFromBytesModOrderWide(hash[:]))
 	s.Add(s.Mul(s, secret), nonce)
-	return Signing{key, message, append(commitment, must(s.MarshalBinary())...)}
+	return Claim{key, message, append(commitment, must(s.MarshalBinary())...)}
 }
 
 // unreduced adds the order of the group to a signature's s.
-func unreduced(s Signing) Signing {
+func unreduced(s Claim) Claim {
 	var order [scalar.ScalarSize]byte
 	scalar.BASEPOINT_ORDER.ToBytes(order[:])
-	s.signature = slices.Clone(s.signature)
+	s.Signature = slices.Clone(s.Signature)
 	for i, carry := 0, 0; i < len(order); i++ {
-		carry += int(s.signature[32+i]) + int(order[i])
-		s.signature[32+i], carry = byte(carry), carry>>8
+		carry += int(s.Signature[32+i]) + int(order[i])
+		s.Signature[32+i], carry = byte(carry), carry>>8
 	}
 	return s
 }
 
 func TestErrorsUnderOneKeyDoNotCancel(t *testing.T) {
-	var pair []Signing
+	var pair []Claim
 	for i, shift := range []*scalar.Scalar{scalar.One(), scalar.New().Neg(scalar.One())} {
-		message := Digest{byte(i)}
-		signature := ed25519.Sign(keyOf(1), message[:])
+		message := []byte{byte(i), 0}
+		signature := ed25519.Sign(keyOf(1), message)
 		s := must(scalar.NewFromCanonicalBytes(signature[32:]))
 		s.Add(s, shift).ToBytes(signature[32:])
-		pair = append(pair, Signing{keyOf(1).Public().(ed25519.PublicKey), message, signature})
+		pair = append(pair, Claim{keyOf(1).Public().(ed25519.PublicKey), message, signature})
 	}
-	if got := Genuine(pair); got[0] || got[1] {
+	if got := Genuine(pair); got[0] || got[1] || holdTogether(t, pair) {
 		t.Errorf("got %v", got)
 	}
 }
 
 func TestHonestSignaturesHoldTogether(t *testing.T) {
-	all := slices.Concat(signings(200), signings(3), []Signing{disputed()})
-	equations := make([]equation, len(all))
-	for i := range all {
-		equations[i].read(&all[i])
-	}
-	if !allHold(equations) || !allHold(equations[:2]) {
+	all := slices.Concat(claims(200), claims(3), []Claim{disputed()})
+	if !holdTogether(t, all) || !holdTogether(t, all[:2]) {
 		t.Error("they would all be checked alone")
 	}
 }
 
 func TestAVerdictDoesNotDependOnCompany(t *testing.T) {
-	honest := signings(1)[0]
+	honest := claims(1)[0]
 	identity := must(curve.EIGHT_TORSION[0].MarshalBinary())
 	for name, c := range map[string]struct {
-		Signing
+		Claim
 		want bool
 	}{
 		"honest":             {honest, true},
 		"disputed":           {disputed(), true},
-		"another message":    {Signing{honest.key, Digest{9}, honest.signature}, false},
-		"a short signature":  {Signing{honest.key, honest.message, honest.signature[:63]}, false},
-		"key of small order": {Signing{identity, Digest{9}, append(slices.Clone(identity), make([]byte, 32)...)}, false},
+		"another message":    {Claim{honest.Key, []byte{9, 0}, honest.Signature}, false},
+		"a short signature":  {Claim{honest.Key, honest.Message, honest.Signature[:63]}, false},
+		"key of small order": {Claim{identity, []byte{9, 0}, append(slices.Clone(identity), make([]byte, 32)...)}, false},
 		"an unreduced s":     {unreduced(honest), false},
-		"R off the curve":    {Signing{honest.key, honest.message, slices.Concat([]byte{2, 31: 0}, honest.signature[32:])}, false},
-		"nothing":            {Signing{}, false},
+		"R off the curve":    {Claim{honest.Key, honest.Message, slices.Concat([]byte{2, 31: 0}, honest.Signature[32:])}, false},
+		"nothing":            {Claim{}, false},
 	} {
 		if c.Genuine() != c.want {
 			t.Errorf("%s, alone: want %v", name, c.want)
 		}
 		for _, others := range []int{0, 5, 120} {
-			got := Genuine(append([]Signing{c.Signing}, signings(others)...))
+			got := Genuine(append([]Claim{c.Claim}, claims(others)...))
 			if got[0] != c.want || slices.Contains(got[1:], false) {
 				t.Errorf("%s, with %d others: got %v", name, others, got)
 			}
@@ -103,16 +123,16 @@ func TestKeysOfSmallOrderAreNotSound(t *testing.T) {
 			t.Errorf("%x is taken", key)
 		}
 	}
-	if !SoundKey(keys[0]) || SoundKey(keys[0][:31]) {
+	if key := claims(1)[0].Key; !SoundKey(key) || SoundKey(key[:31]) {
 		t.Error("a sound key has 32 bytes")
 	}
 }
 
 func BenchmarkSignatures(b *testing.B) {
-	all := signings(256)
-	oneForged := slices.Clone(all)
-	oneForged[100].message[0]++
-	each := func(check func(Signing) bool) func() {
+	all := claims(256)
+	oneForged, oneKey := slices.Clone(all), slices.Repeat(all[:1], len(all))
+	oneForged[100].Message = nil
+	each := func(check func(Claim) bool) func() {
 		return func() {
 			for _, s := range all {
 				check(s)
@@ -123,9 +143,15 @@ func BenchmarkSignatures(b *testing.B) {
 		name string
 		run  func()
 	}{
-		{"stdlib", each(func(s Signing) bool { return ed25519.Verify(s.key, s.message[:], s.signature) })},
-		{"alone", each(Signing.Genuine)},
+		{"stdlib", each(func(s Claim) bool { return ed25519.Verify(s.Key, s.Message, s.Signature) })},
+		{"alone", each(Claim.Genuine)},
 		{"together", func() { Genuine(all) }},
+		{"together, under one key", func() { Genuine(oneKey) }},
+		{"in eights", func() {
+			for eight := range slices.Chunk(all, 8) {
+				Genuine(eight)
+			}
+		}},
 		{"one forged", func() { Genuine(oneForged) }},
 	} {
 		b.Run(way.name, func(b *testing.B) {
@@ -142,7 +168,7 @@ func BenchmarkSignatures(b *testing.B) {
 // and commitments that are not canonical, must hold together as they do alone.
 func TestPartsOfSmallOrderChangeNoVerdict(t *testing.T) {
 	secret := scalar.NewFromUint64(7)
-	var all []Signing
+	var all []Claim
 	for _, ofKey := range curve.EIGHT_TORSION {
 		var a curve.EdwardsPoint
 		key := must(a.Add(a.MulBasepoint(curve.ED25519_BASEPOINT_TABLE, secret), ofKey).MarshalBinary())
@@ -153,27 +179,21 @@ func TestPartsOfSmallOrderChangeNoVerdict(t *testing.T) {
 			commitments = append(commitments, must(r.MarshalBinary()))
 		}
 		for _, commitment := range commitments {
-			message := Digest{byte(len(all))}
-			hash := sha512.Sum512(slices.Concat(commitment, key, message[:]))
+			message := []byte{byte(len(all)), 0}
+			hash := sha512.Sum512(slices.Concat(commitment, key, message))
 			s := must(scalar.NewFromBytesModOrderWide(hash[:]))
-			all = append(all, Signing{key, message, slices.Concat(commitment, must(s.Mul(s, secret).MarshalBinary()))})
+			all = append(all, Claim{key, message, slices.Concat(commitment, must(s.Mul(s, secret).MarshalBinary()))})
 		}
 	}
-	for i, signing := range all {
-		forged := signing
-		forged.message[1]++
-		if got := Genuine([]Signing{signing, all[(i+1)%len(all)], forged}); !slices.Equal(got, []bool{true, true, false}) {
+	for i, claim := range all {
+		forged := claim
+		forged.Message = nil
+		if got := Genuine([]Claim{claim, all[(i+1)%len(all)], forged}); !slices.Equal(got, []bool{true, true, false}) {
 			t.Errorf("signature %d, its neighbour and a forgery: got %v", i, got)
 		}
 	}
 	for _, others := range []int{0, 300} { // a large sum is worked out in another way
-		equations := make([]equation, len(all)+others)
-		for i, signing := range slices.Concat(all, signings(others)) {
-			if !equations[i].read(&signing) {
-				t.Fatalf("signature %d holds alone, and is malformed in a group", i)
-			}
-		}
-		if !allHold(equations) {
+		if !holdTogether(t, slices.Concat(all, claims(others))) {
 			t.Errorf("with %d others, they do not hold together", others)
 		}
 	}

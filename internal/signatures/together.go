@@ -1,0 +1,149 @@
+package signatures
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"crypto/sha512"
+	"encoding/binary"
+	"math/bits"
+	"math/rand/v2"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"github.com/tallyhall/tallyhall/internal/signatures/lanes"
+)
+
+// Genuine is [Claim.Genuine] for each. Hundreds cost a small part as much together. If one is forged, all are then checked alone as well.
+func Genuine(claims []Claim) []bool {
+	genuine := make([]bool, len(claims))
+	equations := make([]equation, len(claims))
+	wellFormed := 0
+	for i := range claims {
+		if genuine[i] = equations[wellFormed].read(&claims[i]); genuine[i] {
+			wellFormed++
+		}
+	}
+	if wellFormed < 2 || !allHold(equations[:wellFormed]) {
+		for i := range claims {
+			genuine[i] = genuine[i] && claims[i].Genuine()
+		}
+	}
+	return genuine
+}
+
+// An equation is a signature as ZIP 215 reads it: that 8·(R + k·A − s·B) is zero. It does not hold if R is no point.
+type equation struct {
+	a, r [ed25519.PublicKeySize]byte // compressed
+	k, s [scalar.ScalarSize]byte
+}
+
+// read reports whether the key is sound, and the signature has the right form.
+func (e *equation) read(c *Claim) bool {
+	if !SoundKey(c.Key) || len(c.Signature) != ed25519.SignatureSize || !scalar.ScMinimalVartime(c.Signature[len(e.r):]) {
+		return false
+	}
+	copy(e.a[:], c.Key)
+	copy(e.r[:], c.Signature)
+	copy(e.s[:], c.Signature[len(e.r):])
+	var room [256]byte
+	k := sha512.Sum512(append(append(append(room[:0], e.r[:]...), e.a[:]...), c.Message...))
+	must(new(scalar.Scalar).SetBytesModOrderWide(k[:])).ToBytes(e.k[:])
+	return true
+}
+
+func allHold(equations []equation) bool {
+	const leastInLanes = 6 // They cost as much to start as about three signatures do in the library.
+	if lanes.Available && len(equations) >= leastInLanes {
+		return lanes.SumIsSmall(weigh(equations))
+	}
+	return sumIsSmall(weigh(equations))
+}
+
+// weigh returns the terms of one weighted sum of the equations. The weights have 127 bits and
+// are a hash of all the equations, so no forger can make errors cancel.
+//
+// Libraries do the same, but give each equation a term of its own for its key. A
+// block has few keys and many requests, and one term a key saves over half the work.
+func weigh(equations []equation) []lanes.Term {
+	transcript := sha256.New()
+	for i := range equations {
+		transcript.Write(equations[i].k[:]) // It covers R, A and the message.
+		transcript.Write(equations[i].s[:])
+	}
+	random := rand.NewChaCha8([32]byte(transcript.Sum(nil)))
+
+	terms := make([]lanes.Term, len(equations))
+	var ofBase weightedSum
+	var ofKeys []weightedSum
+	places := map[[ed25519.PublicKeySize]byte]int{} // of the keys, among those
+	for i := range equations {
+		e, w := &equations[i], weight{random.Uint64(), random.Uint64() >> 1} // With all its bits, it could carry into one more digit.
+		terms[i].Point = e.r
+		putWords(terms[i].Factor[:], w[:])
+		place, seen := places[e.a]
+		if !seen {
+			place, places[e.a] = len(ofKeys), len(ofKeys)
+			terms, ofKeys = append(terms, lanes.Term{Point: e.a}), append(ofKeys, weightedSum{})
+		}
+		ofKeys[place].add(w, &e.k)
+		ofBase.add(w, &e.s)
+	}
+	terms = append(terms, lanes.Term{Point: minusBase})
+	for i, factor := range append(ofKeys, ofBase) {
+		factor.reduce(terms[len(equations)+i].Factor[:])
+	}
+	return terms
+}
+
+var minusBase = [ed25519.PublicKeySize]byte(must(new(curve.EdwardsPoint).Neg(curve.ED25519_BASEPOINT_POINT).MarshalBinary()))
+
+// These are plain numbers, with the lowest word first. A sum has room for any number of products, and is reduced only at the end.
+type (
+	weight      [2]uint64
+	weightedSum [8]uint64
+)
+
+func (sum *weightedSum) add(w weight, n *[scalar.ScalarSize]byte) {
+	const words = scalar.ScalarSize / 8
+	for i, factor := range w {
+		var carry uint64
+		for j := range words {
+			high, low := bits.Mul64(factor, binary.LittleEndian.Uint64(n[8*j:]))
+			low, first := bits.Add64(low, carry, 0)
+			low, second := bits.Add64(low, sum[i+j], 0)
+			sum[i+j], carry = low, high+first+second
+		}
+		for j := i + words; carry != 0; j++ {
+			sum[j], carry = bits.Add64(sum[j], carry, 0)
+		}
+	}
+}
+
+// reduce writes the sum modulo the order of the group.
+func (sum *weightedSum) reduce(to []byte) {
+	var wide [scalar.ScalarWideSize]byte
+	putWords(wide[:], sum[:])
+	must(new(scalar.Scalar).SetBytesModOrderWide(wide[:])).ToBytes(to)
+}
+
+func putWords(to []byte, words []uint64) {
+	for i, word := range words {
+		binary.LittleEndian.PutUint64(to[8*i:], word)
+	}
+}
+
+// sumIsSmall is [lanes.SumIsSmall] for any processor.
+func sumIsSmall(terms []lanes.Term) bool {
+	factors, points := make([]*scalar.Scalar, len(terms)), make([]*curve.EdwardsPoint, len(terms))
+	for i := range terms {
+		factors[i], points[i] = must(scalar.NewFromBits(terms[i].Factor[:])), new(curve.EdwardsPoint)
+		compressed := curve.CompressedEdwardsY(terms[i].Point)
+		if key, _ := expanded.Peek(compressed); key != nil {
+			points[i].Set(&key.point)
+		} else if _, err := points[i].SetCompressedY(&compressed); err != nil {
+			return false
+		}
+	}
+	return new(curve.EdwardsPoint).MultiscalarMulVartime(factors, points).IsSmallOrder()
+}
