@@ -1,6 +1,8 @@
 package contract
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"slices"
 
@@ -36,18 +38,28 @@ func (t *Template) Abridge(canonical []byte) []byte {
 	return abridged
 }
 
-// ParseAbridged is [Template.ParseAnswer] for the log, where an answer may be abridged.
+// ParseAbridged is [Template.ParseAnswer] for the log, where an answer may be abridged, or be only its [Template.Words].
 func (t *Template) ParseAbridged(doc []byte) (Answer, error) {
 	return wordings.recallSmall(t, doc, func() (Answer, error) { return t.parseAbridged(doc) })
 }
 
 func (t *Template) parseAbridged(doc []byte) (Answer, error) {
+	onlyWords := areWords(doc)
+	if onlyWords {
+		doc = slices.Concat([]byte("["), doc, []byte("]"))
+	}
 	if len(doc) == 0 || doc[0] != '[' || len(doc) > maxReply || !json.Valid(doc) {
 		return t.ParseAnswer(doc)
 	}
 	worded := t.blankResult(new([smallFields]ref.Val))
-	value, rest := nextValue(doc[1:])
+	rest := doc[1:]
 	for i, f := range t.answer.fields {
+		var value []byte
+		if r := &t.rules[i]; onlyWords && !r.isFree() {
+			value = r.constant()
+		} else {
+			value, rest = nextValue(rest)
+		}
 		if value == nil {
 			return Answer{}, &Error{Field: "answer." + f.name, Problem: "is missing"}
 		}
@@ -61,52 +73,79 @@ func (t *Template) parseAbridged(doc []byte) (Answer, error) {
 			bad.Field = "answer." + f.name + bad.Field
 			return Answer{}, bad
 		}
-		value, rest = nextValue(rest)
 	}
-	if value != nil {
+	if more, _ := nextValue(rest); more != nil {
 		return Answer{}, &Error{Field: "answer", Problem: "has more values than fields"}
 	}
 	return t.checkReply(worded)
 }
 
-// TextAlone abridges an answer with a constant in place of each value that a vote holds, so that it shows only the texts
-// that a model compares. It returns nil if there are none, or if some field has no such constant.
-func (t *Template) TextAlone(a Answer) []byte {
-	a, _ = t.adopt(a) // One that fails has no text.
-	if !t.HasText(a) {
-		return nil
+// Words returns as much of a canonical answer as its vote lacks: the values that no rule checks, or only a model, joined by commas.
+// They are read back with a constant in every other field. If some field has none, it abridges the whole answer instead.
+func (t *Template) Words(canonical []byte) []byte {
+	if words, suffice := t.words(canonical); suffice {
+		return words
 	}
-	doc := []byte{'['}
+	return t.Abridge(canonical)
+}
+
+func (t *Template) words(canonical []byte) (words []byte, suffice bool) {
+	if len(canonical) == 0 {
+		return nil, true
+	}
+	var values [][]byte
+	hasAny := false
 	for i := range t.rules {
-		value, _ := json.Marshal(t.rules[i].shown(a.body.worded.values[i])) // It is a plain value.
-		doc = append(comma(doc), value...)
+		if !t.rules[i].isFree() {
+			continue
+		}
+		values = append(values, []byte("null"))
+		for key, value := range members(canonical) {
+			if unquote(key) == t.rules[i].field.name {
+				values[len(values)-1], hasAny = value, true
+			}
+		}
 	}
-	doc = append(doc, ']')
-	_, err := t.ParseAbridged(doc)
-	if err != nil || t.hasUnchecked() { // A result takes those fields from the same wording.
-		return nil
+	if !hasAny {
+		return nil, true
 	}
-	return doc
+	words = bytes.Join(values, []byte(","))
+	_, err := t.ParseAbridged(words)
+	return words, err == nil && areWords(words)
 }
 
-// shown returns a text that a model compares, and for any other value one that is the same in every answer.
-func (r *rule) shown(v ref.Val) any {
+func areWords(doc []byte) bool {
+	return bytes.HasPrefix(doc, []byte(`"`)) || bytes.HasPrefix(doc, []byte("null,"))
+}
+
+// TextAlone returns an answer's [Template.Words], if those show only texts that a model compares, and otherwise nil.
+func (t *Template) TextAlone(a Answer) []byte {
+	if !t.HasText(a) || t.hasUnchecked() { // A result takes those fields from the same wording.
+		return nil
+	}
+	if words, suffice := t.words(a.JSON()); suffice {
+		return words
+	}
+	return nil
+}
+
+// isFree reports whether a vote leaves the field out.
+func (r *rule) isFree() bool { return r.judged() || r.kind == uncheckedRule }
+
+// constant returns, as JSON, a value of the field that is the same in every answer.
+func (r *rule) constant() []byte {
 	switch f := r.field; {
-	case r.judged() && v == nil:
-		return nil
-	case r.judged():
-		return v.Value()
 	case r.kind == synonymsRule:
-		return r.names[0]
+		return appendText(nil, r.names[0])
 	case f.kind == choiceKind:
-		return f.choices[0]
+		return appendText(nil, f.choices[0])
 	case f.numeric():
-		return min(max(0, f.min), f.max)
+		return appendNumber(nil, min(max(0, f.min), f.max))
 	}
-	return constants[r.field.kind]
+	return []byte(cmp.Or(constants[r.field.kind], "null"))
 }
 
-var constants = map[kind]any{boolKind: true, timeKind: "2000-01-01T00:00:00Z", dateKind: "2000-01-01", durationKind: "1h"}
+var constants = map[kind]string{boolKind: "true", timeKind: `"2000-01-01T00:00:00Z"`, dateKind: `"2000-01-01"`, durationKind: `"1h"`}
 
 func (t *Template) hasUnchecked() bool {
 	return slices.ContainsFunc(t.rules, func(r rule) bool { return r.kind == uncheckedRule })

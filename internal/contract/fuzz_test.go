@@ -62,6 +62,7 @@ func FuzzParseAnswer(f *testing.F) {
 			if err != nil {
 				continue
 			}
+			checkWords(t, c.Template(), a)
 			if logged := c.Template().Abridge(a.JSON()); must(c.Template().ParseAbridged(logged)).String() != a.String() {
 				t.Fatalf("%s was abridged to %s", a, logged)
 			}

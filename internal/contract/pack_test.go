@@ -2,6 +2,7 @@ package contract
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -35,6 +36,40 @@ func TestAnAnswerSurvivesAVoteAndAResult(t *testing.T) {
 		again, err := template.ParseResult(a.JSON())
 		if err != nil || again.String() != a.String() || !bytes.Equal(template.Pack(must(template.Unpack(template.Pack(a)))), template.Pack(a)) {
 			t.Errorf("%s became %s, %v", a, again, err)
+		}
+	}
+}
+
+// checkWords holds an answer's words to giving a result all that the whole answer would.
+func checkWords(t *testing.T, template *Template, a Answer) {
+	t.Helper()
+	resultOf := func(wording []byte) string {
+		result := template.Reworded(template.WithoutText(must(template.Unpack(template.Pack(a)))), wording)
+		if text, err := template.ParseAbridged(wording); err == nil && template.HasText(text) {
+			result, _ = template.WithTextOf(result, text)
+		}
+		return result.String()
+	}
+	if got, want := resultOf(template.Words(a.JSON())), resultOf(a.JSON()); got != want {
+		t.Errorf("the words %s give %s, and the whole answer %s", template.Words(a.JSON()), got, want)
+	}
+}
+
+func TestWordsAreAllThatAVoteLacksAndNoMore(t *testing.T) {
+	every := everyKind()
+	checkWords(t, every.Template(), every.answer(everyValue))
+	for name, answers := range exampleAnswers {
+		c := exampleCase(name)
+		for _, answer := range answers {
+			checkWords(t, c.Template(), c.answer(answer))
+		}
+	}
+	for name, texts := range map[string]int{"flight_delay": 0, "port_closure": 1, "outage_cause": 1} {
+		c := exampleCase(name)
+		var values []string
+		words := c.Template().Words(c.answer(exampleAnswers[name][0]).JSON())
+		if err := json.Unmarshal([]byte("["+string(words)+"]"), &values); err != nil || len(values) != texts {
+			t.Errorf("%s has the words %s", name, words)
 		}
 	}
 }
