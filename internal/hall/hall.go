@@ -11,6 +11,7 @@
 //	clock.go     the network's own time
 //	books.go     how the books and the kernel see each other, and what the books are told after a block
 //	flood.go     telling when appeals may have been crowded out of a block
+//	foresee.go   the duties of an appeal that has yet to reach the log
 //	snapshot.go  saving and restoring the state
 //	load.go      filling a hall from an upgrade's stream
 package hall

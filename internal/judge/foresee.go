@@ -16,6 +16,30 @@ const (
 	unnumbered record.HearingID = 1 << 63
 )
 
+// An appeal may be flooded and never filed, as when it misses its window, and it then uses none of its appellant's allowance.
+// So a judge only lends its early readings. Each puts a payer in debt for a while, and the call pays that back with interest.
+const (
+	loan, repayment = 10 * time.Second, 12 * time.Second
+	mostDebt        = 8 * loan
+	maxDebtors      = 1 << 10
+)
+
+// lend reports whether a payer may have one more early reading of a hearing that has not been called.
+func (j *Judge) lend(payer string) bool {
+	debt := j.debtOf(payer) + loan
+	if debt <= mostDebt {
+		j.debts.Add(payer, j.now.Add(debt))
+	}
+	return debt <= mostDebt
+}
+
+func (j *Judge) repay(payer string) { j.debts.Add(payer, j.now.Add(j.debtOf(payer)-repayment)) }
+
+func (j *Judge) debtOf(payer string) time.Duration {
+	until, _ := j.debts.Peek(payer)
+	return max(until.Sub(j.now), 0)
+}
+
 // A Renumbering says that the calls which were made for a foreseen hearing served one that now has its number.
 type Renumbering struct{ From, To record.HearingID }
 
@@ -35,6 +59,9 @@ func (j *Judge) OnForeseen(now time.Time, duties []kernel.Duty) {
 			continue
 		}
 		if duty.Hearing == 0 {
+			if !j.lend(duty.Payer) {
+				continue
+			}
 			duty.Matter = new(*duty.Matter)
 			duty.Hearing, j.lastUnnumbered = j.lastUnnumbered+1, j.lastUnnumbered+1
 		}
@@ -57,7 +84,8 @@ func (j *Judge) adopt(t *task) {
 	}
 	t.early = early
 	j.foreseen.Add(stage, nil)
-	if early.Hearing != t.Hearing {
+	if early.Hearing > unnumbered {
+		j.repay(early.Payer)
 		j.work.Renumbered = append(j.work.Renumbered, Renumbering{early.Hearing, t.Hearing})
 	}
 }

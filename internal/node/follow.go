@@ -72,7 +72,9 @@ func (n *node) previewBlocks(ctx context.Context, previews chan *replica.Block) 
 			// Or else there are decided blocks to spend the time on, and a later preview would replace this one unused.
 			if n.working.Load() != nil && raw.Height > n.log.Head() && raw.Height <= n.replica.Height()+1+blocksAhead {
 				began := time.Now()
-				replace(previews, n.replica.Preview(raw))
+				block := n.replica.Preview(raw)
+				replace(previews, block)
+				n.onAppealsProposed(block)
 				n.metrics.previewSeconds.Observe(time.Since(began).Seconds())
 			}
 		case <-ctx.Done():

@@ -25,6 +25,7 @@ type metrics struct {
 
 	applySeconds, appendSeconds                        prometheus.Histogram
 	batches, skipped, seals, broughtSeals, falseShares prometheus.Counter
+	foreseenAppeals                                    prometheus.Counter
 	final, undetermined                                prometheus.Counter
 	answerSeconds, waitSeconds                         prometheus.Histogram
 	questionTokens                                     prometheus.Histogram
@@ -134,14 +135,15 @@ func newMetrics(n *node) *metrics {
 		questionTokens: own.NewHistogram(prometheus.HistogramOpts{
 			Name: "question_tokens", Help: "Tokens that each ended question cost, input and output together.", Buckets: prometheus.ExponentialBuckets(1000, 2, 14),
 		}),
-		batches:      counter("batches_total", "Entries that counted."),
-		skipped:      counter("skipped_entries_total", "Entries that were malformed, forged or stale."),
-		scrubs:       counter("scrubs_total", "Times that all the data on disk has been read and found sound."),
-		seals:        counter("seals_total", "Heights sealed."),
-		broughtSeals: counter("brought_seals_total", "Seals that proposers had combined for the others."),
-		falseShares:  counter("false_shares_total", "Times that a validator was blamed for a seal share."),
-		final:        counter("final_total", "Questions that ended final."),
-		undetermined: counter("undetermined_total", "Questions that ended undetermined."),
+		batches:         counter("batches_total", "Entries that counted."),
+		skipped:         counter("skipped_entries_total", "Entries that were malformed, forged or stale."),
+		scrubs:          counter("scrubs_total", "Times that all the data on disk has been read and found sound."),
+		seals:           counter("seals_total", "Heights sealed."),
+		broughtSeals:    counter("brought_seals_total", "Seals that proposers had combined for the others."),
+		foreseenAppeals: counter("foreseen_appeals_total", "Seats in appeals of which this validator learned before the log called it."),
+		falseShares:     counter("false_shares_total", "Times that a validator was blamed for a seal share."),
+		final:           counter("final_total", "Questions that ended final."),
+		undetermined:    counter("undetermined_total", "Questions that ended undetermined."),
 
 		syncSeconds:      seconds("log_sync_seconds", "Time to make the log's disk durable before a vote or a proposal.", 0.0005),
 		storeSeconds:     seconds("log_store_seconds", "Time to make a block durable on the log's disk, before it is read.", 0.0005),

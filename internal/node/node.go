@@ -99,6 +99,7 @@ type node struct {
 
 	signed      func()                    // lets the outbox go on, once the block being applied has its share
 	proposals   chan order.Block          // the latest
+	flooded     chan []byte               // see [node.onFlooded]
 	checkpoints chan *replica.Checkpoint  // to be saved
 	working     atomic.Pointer[time.Time] // when it last took a block's duties; nil while it is behind
 }
@@ -154,6 +155,7 @@ func newNode(h *home.Home, hooks Hooks, logger *slog.Logger) *node {
 	n := &node{
 		home: h, hooks: hooks, logger: logger, signed: func() {}, suspicions: make(chan error, 1),
 		proposals: make(chan order.Block, 1), checkpoints: make(chan *replica.Checkpoint, 1), forked: make(chan struct{}),
+		flooded: make(chan []byte, maxFlooded),
 	}
 	n.keeper, n.accessLog = n.newKeeper(), accesslog.New(h.AccessLogFile(), accessLogBytes)
 	n.moved.Store(new(time.Now()))
@@ -198,7 +200,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	n.outbox = outbox.New(outbox.Config{
 		Network: h.Network, Self: h.Settings.Self, Key: h.Keys.Signing,
 		Append: func(entry []byte) error { return n.log.Append(entry) },
-		Demand: func(entry []byte) error { return n.log.Demand(entry) },
+		Demand: n.demand,
 		Landed: n.metrics.landed, Rewrite: hooks.Send,
 	})
 	cfg, err := n.logConfig()
@@ -268,6 +270,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.tellTrouble(ctx) })
 	parts.Go(func() error { n.outbox.Run(ctx); return nil })
 	parts.Go(func() error { n.weedAppeals(ctx); return nil })
+	parts.Go(func() error { n.foreseeAppeals(ctx); return nil })
 	parts.Go(func() error { n.pace.Run(ctx); return nil })
 	parts.Go(func() error { n.desk.Run(ctx); return nil })
 	parts.Go(func() error { n.webhooks.Run(ctx, api.Feed(backend{n})); return nil })

@@ -87,6 +87,10 @@ type Config struct {
 	// votes have begun, and so that the next block soon will be. Gossip waits for both, and neither may call the log.
 	Made, LastCall func()
 
+	// Demanded, if set, sees each entry that a member has demanded, and that will therefore soon be in a block.
+	// Nothing has checked what it says. It may be called again for the same one. Gossip waits for it, and it may not call the log.
+	Demanded func(entry []byte)
+
 	// Proposed, if set, sees a block that is about to be voted on, and so will
 	// probably be next. Consensus waits for it.
 	Proposed func(Block)
@@ -174,6 +178,9 @@ func (cfg *Config) complete() error {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.Watch = cmp.Or[Watcher](cfg.Watch, unwatched{})
 	cfg.Sockets = cmp.Or[mesh.Sockets](cfg.Sockets, mesh.TCP{})
+	if cfg.Demanded == nil {
+		cfg.Demanded = func([]byte) {}
+	}
 	if cfg.Made == nil {
 		cfg.Made = func() {}
 	}

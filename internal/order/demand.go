@@ -244,6 +244,7 @@ func (g *gossip) admitDemand(p *peer, f frame) (news bool, err error) {
 		return false, nil
 	}
 	ds.add(id, f, r.demandShare(), p)
+	g.cfg.Demanded(tx[1:])
 	if height < g.open.height || g.isPassedOver(tx) {
 		signal(g.sieve.wake)
 	}

@@ -102,6 +102,9 @@ func (cs *clients) receive(e *errand) {
 		digest := e.request.Digest()
 		cs.unanswered[digest] = append(cs.unanswered[digest], e)
 		cs.carry(e.node, e.request)
+		if e.request.Kind == record.Appeal && cs.liars[e.node] == nil {
+			cs.flooded.add(cs.now+cs.timetable.delay/2, &e.request)
+		}
 	}
 }
 

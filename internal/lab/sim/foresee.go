@@ -22,6 +22,19 @@ func (sim *simulation) foresee(at time.Duration, duties []kernel.Duty) {
 	}
 }
 
+// floodAppeals tells their seats of the appeals that reach them before the turn after this one. A demand travels with
+// the votes on a block, or else the appeal is first seen in a proposal. So it takes half as long as the way to the log.
+func (sim *simulation) floodAppeals(turn int) {
+	flooded, turns := &sim.clients.flooded, sim.timetable.turns
+	for flooded.next() < turns[min(turn+1, len(turns)-1)] {
+		at, appeal := flooded.next(), flooded.take()
+		if sim.log.voters != nil {
+			duties, _ := sim.hall.ForeseeAppeal(appeal) // Its client has signed it.
+			sim.foresee(at, duties)
+		}
+	}
+}
+
 // deliverForeseen comes between turns. A flood reaches only those who are in step with the log, and a liar has no use for it.
 func (sim *simulation) deliverForeseen(now time.Duration) {
 	for _, f := range sim.foreseen {

@@ -1,0 +1,36 @@
+package hall_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A twin is restored from each block's snapshot, so the stage also shows that looking ahead has changed nothing.
+func TestTheSeatsOfAnAppealAreForeseenAsTheyAreThenCalled(t *testing.T) {
+	t.Parallel()
+	for _, answer := range []string{`{"hours": 12}`, `{"hours": 60}`} {
+		c := newCrowd(t, 100)
+		c.alone = false
+		c.agreeOn(answer)
+		id := c.accept()
+		for _, key := range []string{"first", "second"} {
+			c.run(time.Second)
+			appeal := record.Request{Kind: record.Appeal, App: "claimant", Key: key, Subject: id.String()}
+			foreseen, _ := c.hall.ForeseeAppeal(&appeal)
+			called := slices.DeleteFunc(c.mustTake(appeal).Duties, func(d kernel.Duty) bool { return d.Kind != kernel.Sit })
+			isSame := func(a, b kernel.Duty) bool {
+				return a.To == b.To && a.Payer == b.Payer && a.Spare == b.Spare && a.Urgent == b.Urgent && a.Stage == b.Stage && a.Opinion() == b.Opinion() &&
+					a.Subject == b.Subject && a.Asker.ID == b.Asker.ID && bytes.Equal(a.Report.JSON(), b.Report.JSON())
+			}
+			if len(called) == 0 || !slices.EqualFunc(foreseen, called, isSame) {
+				t.Errorf("in the %s appeal of %s, %d seats were foreseen, and they are not the %d that were called", key, answer, len(foreseen), len(called))
+			}
+			c.answer(id)
+		}
+	}
+}
