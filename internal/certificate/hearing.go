@@ -158,11 +158,11 @@ type Seat struct {
 	Validator  record.Validator
 	Trouble    record.Trouble // its latest excuse
 	Vote       uint16         // its place in the hearing's Votes, from 1; 0 until it is revealed
-	Committed  uint64         // the height of each step, or 0
-	Closed     uint64
-	Revealed   uint64
 	Commitment record.Commitment
 	Salt       record.Salt
+	Committed  uint64 // the height of each step, or 0
+	Closed     uint64
+	Revealed   uint64
 }
 
 // An Account is one seat's explanation of its answer.

@@ -59,9 +59,13 @@ func round(r *certificate.Round, c *contract.Case, against *contract.Ruled, brie
 	shown := client.Round{Appeal: r.Appeal, Hearing: hearing(h, r.Count), Upholds: passed && r.Count.Upholds, Decided: moment(r.Decided)}
 	if r.Carried {
 		hideLostVotes(&shown.Hearing, h)
+		cutCommitments(&shown.Hearing)
 	}
 	for _, w := range r.Wordings {
 		wording := hearing(w.Hearing, w.Count)
+		if r.Carried {
+			cutCommitments(&wording)
+		}
 		for _, author := range w.Hearing.Offered {
 			if author != certificate.OldText {
 				author = int(h.Seats[author].Validator)
@@ -163,6 +167,14 @@ func hideLostVotes(h *client.Hearing, carried *certificate.Hearing) {
 			seat.Trouble = ""
 			h.Reveals++
 		}
+	}
+}
+
+// cutCommitments is for a hearing of earlier rules, whose commitments had 16 bytes.
+func cutCommitments(h *client.Hearing) {
+	for i := range h.Seats {
+		seat := &h.Seats[i]
+		seat.Commitment = seat.Commitment[:min(len(seat.Commitment), hex.EncodedLen(16))]
 	}
 }
 
