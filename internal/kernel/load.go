@@ -47,6 +47,7 @@ func (k *Kernel) LoadQuestion(r *certificate.Question, size int, was *stream.Que
 		k.host.Shelf.Put(bytes.Join([][]byte{[]byte(unheardTable), record.Number(r.Asked.Height), r.ID[:]}, nil), r.ID[:])
 		k.is.Unheard++
 	}
+	q.folder = k.peekFolder(r.Contract)
 	k.shelveQuestion(q)
 	if r.Position > 0 {
 		d := k.extendDocket(q)
@@ -54,9 +55,9 @@ func (k *Kernel) LoadQuestion(r *certificate.Question, size int, was *stream.Que
 			d.Admitted = r.Position
 		}
 		d.Due = k.is.Now.Clock
-		k.shelveDocket(r.Contract, d)
+		k.shelveDocket(q.folder)
 	}
-	k.stirred = nil
+	k.stirred, k.thinned = nil, nil
 }
 
 // Rehear calls again as many of the hearings that an upgrade broke off as a block has time for.

@@ -65,11 +65,11 @@ func (k *View) peek(id record.QuestionID) *Question {
 	return nil
 }
 
-func (k *View) peekAt(p place) *Question {
-	if q := k.placed[p]; q != nil || k.is.Census.Shelved == 0 {
+func (k *View) peekAt(f *folder, position uint64) *Question {
+	if q := f.at(position); q != nil || k.is.Census.Shelved == 0 {
 		return q
 	}
-	if address := k.host.Shelf.Get(Stub{Position: p.position}.placeKey(p.contract)); address != nil {
+	if address := k.host.Shelf.Get(Stub{Position: position}.placeKey(f.contract)); address != nil {
 		return k.read(address)
 	}
 	return nil
@@ -94,24 +94,14 @@ func (k *Kernel) load(q *Question) {
 }
 
 func (k *Kernel) remember(q *Question) {
-	q.asked, q.payer, k.questions[q.is.Record.ID] = k.host.Books.Case(&q.is.Record), k.host.Books.Payer(&q.is.Record), q
-	q.inMemory = true
-	if q.is.Record.Position > 0 {
-		k.placed[q.place()] = q
-	}
-}
-
-func (k *Kernel) forget(q *Question) {
-	q.inMemory = false
-	delete(k.questions, q.is.Record.ID)
-	delete(k.placed, q.place())
-	k.host.Books.Unload(&q.is.Record, q.is.Size)
+	q.asked = k.host.Books.Case(&q.is.Record)
+	k.lodge(q)
 }
 
 // rest puts a question on the shelf, unless it will soon be needed.
 func (k *Kernel) rest(q *Question) {
 	r := &q.is.Record
-	if q.hearing != nil || r.Status.Ended() || q.is.Waits == 0 && r.Limits.Window <= nearTime && k.peekDocket(r.Contract).nears(r.Position) {
+	if q.hearing != nil || r.Status.Ended() || q.is.Waits == 0 && r.Limits.Window <= nearTime && k.peekDocket(q.folder).nears(r.Position) {
 		return
 	}
 	k.forget(q)
@@ -124,6 +114,6 @@ func (k *Kernel) shelveQuestion(q *Question) {
 	k.host.Shelf.Put(questionKey(address), record.Encode(&q.is))
 	k.host.Shelf.Put(idKey(r.ID), address[:8])
 	k.host.Shelf.Put(q.stub().placeKey(r.Contract), address)
-	k.stirred = append(k.stirred, r.Contract)
+	k.stirred = append(k.stirred, q.folder)
 	k.is.Census.Shelved++
 }

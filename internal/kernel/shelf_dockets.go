@@ -19,41 +19,40 @@ func timerKey(due certificate.Clock, contract string) []byte {
 }
 
 // peekDocket returns a contract's docket, or nil. It must be loaded before it is changed.
-func (k *View) peekDocket(contract string) *docket {
-	if d := k.is.Dockets[contract]; d != nil || k.is.ShelvedDockets == 0 {
+func (k *View) peekDocket(f *folder) *docket {
+	if d := f.docket; d != nil || k.is.ShelvedDockets == 0 {
 		return d
 	}
-	return shelving.Decode[docket](k.host.Shelf.Get(docketKey(contract)))
+	return shelving.Decode[docket](k.host.Shelf.Get(docketKey(f.contract)))
 }
 
 // loadDocket returns a contract's docket in memory, or nil if it has none.
-func (k *Kernel) loadDocket(contract string) *docket {
-	d := k.peekDocket(contract)
-	if d == nil || k.is.Dockets[contract] == d {
+func (k *Kernel) loadDocket(f *folder) *docket {
+	d := k.peekDocket(f)
+	if d == f.docket {
 		return d
 	}
-	k.host.Shelf.Delete(docketKey(contract))
-	k.is.Dockets[contract] = d
+	k.host.Shelf.Delete(docketKey(f.contract))
+	f.setDocket(*d)
 	k.is.ShelvedDockets--
 	if d.Due > 0 {
-		k.host.Shelf.Delete(timerKey(d.Due, contract))
+		k.host.Shelf.Delete(timerKey(d.Due, f.contract))
 	}
-	k.arm(contract, d)
-	return d
+	k.arm(f)
+	return f.docket
 }
 
 // A timer is a docket's Due. It is stale if the docket now has another.
 type timer struct {
-	due      certificate.Clock
-	start    [2]uint64 // of the contract's id. A block's timers are due together, and their ids are in no cache.
-	contract string
-	head     *Question // probably; see [Kernel.fetchDue]
+	due    certificate.Clock
+	start  [2]uint64 // of the contract's id. A block's timers are due together, and their ids are in no cache.
+	folder *folder
 }
 
-func newTimer(due certificate.Clock, contract string, head *Question) timer {
+func (f *folder) timer() timer {
 	var start [16]byte
-	copy(start[:], contract)
-	return timer{due, [2]uint64{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:])}, contract, head}
+	copy(start[:], f.contract)
+	return timer{f.docket.Due, [2]uint64{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:])}, f}
 }
 
 func (t timer) before(u timer) bool {
@@ -65,7 +64,7 @@ func (t timer) before(u timer) bool {
 	case t.start[1] != u.start[1]:
 		return t.start[1] < u.start[1]
 	}
-	return t.contract < u.contract
+	return t.folder.contract < u.folder.contract
 }
 
 func (k *Kernel) timerIsDue() bool {
@@ -73,19 +72,19 @@ func (k *Kernel) timerIsDue() bool {
 	return ok && first.due <= k.is.Now.Clock
 }
 
-func (k *Kernel) setTimer(contract string, due certificate.Clock) {
-	d := k.loadDocket(contract)
+func (k *Kernel) setTimer(f *folder, due certificate.Clock) {
+	d := k.loadDocket(f)
 	if d.Due != due {
 		d.Due = due
-		k.arm(contract, d)
+		k.arm(f)
 	}
 }
 
 // arm starts a docket's timer if that is due in this block. Otherwise restDockets will, here or on the shelf.
-func (k *Kernel) arm(contract string, d *docket) {
-	k.stirred = append(k.stirred, contract)
-	if 0 < d.Due && d.Due <= k.is.Now.Clock {
-		k.timers.ReplaceOrInsert(newTimer(d.Due, contract, nil))
+func (k *Kernel) arm(f *folder) {
+	k.stirred = append(k.stirred, f)
+	if due := f.docket.Due; 0 < due && due <= k.is.Now.Clock {
+		k.timers.ReplaceOrInsert(f.timer())
 	}
 }
 
@@ -103,40 +102,40 @@ func (k *Kernel) loadDue() {
 		contracts = append(contracts, string(key[len(end):]))
 	}
 	for _, contract := range contracts {
-		k.loadDocket(contract)
+		k.loadDocket(k.openFolder(contract))
 	}
 }
 
 // restDockets ends a block. Of the dockets that it has stirred, those whose heads are not in memory go on the shelf.
 func (k *Kernel) restDockets() {
-	for _, contract := range k.stirred {
-		d := k.is.Dockets[contract]
+	for _, f := range k.stirred {
+		d := f.docket
 		if d == nil || d.rested == k.is.Now.Height {
 			continue
 		}
-		head := k.placed[place{contract, d.Head}]
+		head := f.at(d.Head)
 		d.rested = k.is.Now.Height
-		k.noteStall(contract, d, head == nil)
+		k.noteStall(f, d, head == nil)
 		switch {
 		case head == nil || !head.inMemory:
-			k.shelveDocket(contract, d)
+			k.shelveDocket(f)
 		case d.Due > 0:
-			k.timers.ReplaceOrInsert(newTimer(d.Due, contract, head))
+			k.timers.ReplaceOrInsert(f.timer())
 		}
 	}
-	k.stirred = k.stirred[:0]
+	k.stirred = emptied(k.stirred)
 }
 
 // noteStall finds whether a docket is in quarantine, or behind a head that is parked or in a long window.
 // When it comes to be, all of its questions that are not being heard go on the shelf.
-func (k *Kernel) noteStall(contract string, d *docket, headless bool) {
+func (k *Kernel) noteStall(f *folder, d *docket, headless bool) {
 	was := d.Stalled
-	d.Stalled = headless && (d.Due == 0 || d.Due > k.is.Now.Clock+nearTime) || k.host.Books.Held(contract)
+	d.Stalled = headless && (d.Due == 0 || d.Due > k.is.Now.Clock+nearTime) || k.host.Books.Held(f.contract)
 	if was || !d.Stalled {
 		return
 	}
 	for position := d.Head; position <= min(d.Last, d.Head+nearPlaces); position++ {
-		if q := k.placed[place{contract, position}]; q != nil {
+		if q := f.at(position); q != nil {
 			k.rest(q)
 		}
 	}
@@ -144,12 +143,12 @@ func (k *Kernel) noteStall(contract string, d *docket, headless bool) {
 
 func (d *docket) nears(position uint64) bool { return !d.Stalled && position-d.Head <= nearPlaces }
 
-func (k *Kernel) shelveDocket(contract string, d *docket) {
-	k.host.Shelf.Put(docketKey(contract), record.Encode(d))
-	if d.Due > 0 {
-		k.host.Shelf.Put(timerKey(d.Due, contract), []byte{1})
+func (k *Kernel) shelveDocket(f *folder) {
+	k.host.Shelf.Put(docketKey(f.contract), record.Encode(f.docket))
+	if due := f.docket.Due; due > 0 {
+		k.host.Shelf.Put(timerKey(due, f.contract), []byte{1})
 	}
-	delete(k.is.Dockets, contract)
+	k.dropDocket(f)
 	k.is.ShelvedDockets++
-	k.host.Books.Rest(contract)
+	k.host.Books.Rest(f.contract)
 }

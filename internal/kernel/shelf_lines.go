@@ -205,7 +205,7 @@ func (k *Kernel) rankOf(q *Question) (Rank, certificate.Clock) {
 		return Front, q.Since()
 	}
 	if r := &q.is.Record; r.Position > 0 {
-		if d := k.peekDocket(r.Contract); d.holdsAHolderUp(q) {
+		if d := k.peekDocket(k.folderOf(q)); d.holdsAHolderUp(q) {
 			return Middle, d.HolderSince
 		}
 	}
@@ -220,7 +220,7 @@ func (k *Kernel) holdsOthersUp(q *Question) bool {
 	if r.Stage() > 0 && !q.isHolders() && k.host.Books.AppealsFew(r.Appeals[r.Stage()-1].App, q.payer) {
 		return true
 	}
-	return r.Position > 0 && k.peekDocket(r.Contract).hasOthersBehind(q)
+	return r.Position > 0 && k.peekDocket(k.folderOf(q)).hasOthersBehind(q)
 }
 
 func rearOf(contract string) []byte { return append([]byte(rearTable+contract), 0) }

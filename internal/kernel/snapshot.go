@@ -25,9 +25,11 @@ func (k *Kernel) Freeze() iter.Seq[[]byte] {
 	first := preamble{State: k.is, Questions: len(k.questions), Hearings: len(live)}
 	first.State.Keyed, first.State.Turns = slices.Clone(k.is.Keyed), slices.Clone(k.is.Turns)
 	first.State.Lines = maps.Clone(k.is.Lines)
-	first.State.Dockets = make(map[string]*docket, len(k.is.Dockets))
-	for contract, d := range k.is.Dockets {
-		first.State.Dockets[contract] = new(*d)
+	first.State.Dockets = make(map[string]*docket, len(k.folders))
+	for contract, f := range k.folders {
+		if f.docket != nil {
+			first.State.Dockets[contract] = new(*f.docket)
+		}
 	}
 	questions, byID := make([]questionState, 0, len(k.questions)), make([]*questionState, len(k.questions))
 	for _, q := range k.questions {
@@ -69,9 +71,12 @@ func Restore(host Host, snapshot []byte) (_ *Kernel, rest []byte, err error) {
 	}
 	k := New(host, first.State.Rosters[0])
 	k.is = first.State
-	for contract, d := range k.is.Dockets {
+	k.is.Dockets = nil
+	for contract, d := range first.State.Dockets {
+		f := k.openFolder(contract)
+		f.setDocket(*d)
 		if d.Due > 0 {
-			k.timers.ReplaceOrInsert(newTimer(d.Due, contract, nil))
+			k.timers.ReplaceOrInsert(f.timer())
 		}
 	}
 	var records certificate.Series

@@ -227,17 +227,17 @@ type sweep struct {
 }
 
 // callForSweep has a docket swept from the end of this block on.
-func (k *Kernel) callForSweep(contract string) {
-	d, s := k.loadDocket(contract), sweep{}
+func (k *Kernel) callForSweep(f *folder) {
+	d, s := k.loadDocket(f), sweep{}
 	if d.Sweep != nil {
 		s = *d.Sweep
 	}
 	s.Again, d.Sweep = true, &s
-	k.setTimer(contract, k.is.Now.Clock)
+	k.setTimer(f, k.is.Now.Clock)
 }
 
 // sweepOn reports whether the next block must go on with a docket's sweep.
-func (k *Kernel) sweepOn(contract string, d *docket) (unfinished bool) {
+func (k *Kernel) sweepOn(f *folder, d *docket) (unfinished bool) {
 	if d.Sweep == nil {
 		return false
 	}
@@ -246,7 +246,7 @@ func (k *Kernel) sweepOn(contract string, d *docket) (unfinished bool) {
 		s = sweep{Next: d.Head, Until: d.Admitted}
 	}
 	s.Next = max(s.Next, d.Head)
-	s.Next = k.review(contract, s.Next, min(s.Next+sweepPace-1, s.Until), certificate.UsualReviews-1)
+	s.Next = k.review(f, s.Next, min(s.Next+sweepPace-1, s.Until), certificate.UsualReviews-1)
 	if s.Next > s.Until && !s.Again {
 		d.Sweep = nil
 		return false
@@ -257,11 +257,11 @@ func (k *Kernel) sweepOn(contract string, d *docket) (unfinished bool) {
 
 // review files those that are due from one position to another, on questions that have had fewer than so many.
 // It returns the first position that it has had no time for, or that follows the last.
-func (k *Kernel) review(contract string, position, last uint64, most int) uint64 {
+func (k *Kernel) review(f *folder, position, last uint64, most int) uint64 {
 	told := len(k.touched)
 	for ; position <= last && !k.spent.settling.over(); position++ {
 		k.spent.settling += work(leastWork)
-		if q := k.peekAt(place{contract, position}); q != nil && k.needsReview(q, most) {
+		if q := k.peekAt(f, position); q != nil && k.needsReview(q, most) {
 			k.file(q, *k.dueReview(q))
 			k.spent.settling.takeUp(q)
 		}

@@ -75,7 +75,7 @@ func (k *View) Held(q *Question) bool { return k.host.Books.Held(q.is.Record.Con
 
 // Docket returns how many positions are open on a question's contract, gaps included.
 func (k *Kernel) Docket(q *Question) int {
-	if d := k.peekDocket(q.is.Record.Contract); d != nil {
+	if d := k.peekDocket(q.folder); d != nil {
 		return int(d.Last - d.Head + 1)
 	}
 	return 0
@@ -465,8 +465,9 @@ func (k *View) Question(id record.QuestionID) *Open {
 		return nil
 	}
 	o := &Open{Question: q.copy(), KeptWaiting: q.is.KeptWaiting}
-	if d := k.peekDocket(o.Contract); o.Position > 0 && o.Position > d.Head {
-		if head := k.peekAt(place{o.Contract, d.Head}); head != nil {
+	f := k.folderOf(q)
+	if d := k.peekDocket(f); o.Position > 0 && o.Position > d.Head {
+		if head := k.peekAt(f, d.Head); head != nil {
 			o.Behind = head.is.Record.ID
 		}
 	}
@@ -497,12 +498,13 @@ func (k *View) Question(id record.QuestionID) *Open {
 // neither change nor keep them. It looks no further than nearPlaces, since there may be millions of gaps.
 func (k *View) OnDocket(contract string) iter.Seq[*certificate.Question] {
 	return func(yield func(*certificate.Question) bool) {
-		d := k.peekDocket(contract)
+		f := k.peekFolder(contract)
+		d := k.peekDocket(f)
 		if d == nil {
 			return
 		}
 		for position := d.Head; position <= min(d.Last, d.Head+nearPlaces); position++ {
-			if q := k.peekAt(place{contract, position}); q != nil && !yield(&q.is.Record) {
+			if q := k.peekAt(f, position); q != nil && !yield(&q.is.Record) {
 				return
 			}
 		}
