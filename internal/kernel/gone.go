@@ -51,9 +51,9 @@ func (m *Matter) GoneAt(site int) certificate.Clock {
 // awaitGone gives a hearing's questions the time for that, and reports whether any needed more.
 func (h *Hearing) awaitGone() (isExtended bool) {
 	for _, gap := range h.is.Record.Lacks.Gaps() {
-		if site := int(gap.Site); certificate.IsGone(gap) && h.matter.BackAt(site) != 0 {
+		if site := int(gap.Site); certificate.IsGone(gap) && h.matter().BackAt(site) != 0 {
 			for _, q := range h.waiting {
-				if more := h.matter.GoneAt(site) - q.Deadline(); more > 0 && q.is.Record.Held() == nil {
+				if more := h.matter().GoneAt(site) - q.Deadline(); more > 0 && q.is.Record.Held() == nil {
 					q.extendBy(more)
 					isExtended = true
 				}

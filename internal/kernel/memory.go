@@ -231,7 +231,7 @@ func (h *Hearing) primaryPages(among record.Sources, unix int64) (pages []Recall
 	if !h.template.HasPrimary() || !h.template.Dated() {
 		return nil
 	}
-	brief, _ := h.matter.Case.Brief() // It has a subject.
+	brief, _ := h.asked.Brief() // It has a subject.
 	for source, address := range brief.Sources {
 		if among.Has(source) && brief.IsPrimaryPage(source) {
 			pages = append(pages, Recalled{Address: address, IsPrimary: true, Unix: unix})

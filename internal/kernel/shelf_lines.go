@@ -423,7 +423,7 @@ func (k *Kernel) rejoin(h *Hearing, t *ticket, spent *work) {
 		q.noteUntried(k.is.Elapsed.Clock, h.is.Trouble)
 		q.is.KeptWaiting, q.is.Stay = q.is.KeptWaiting+k.keptWaiting(q), stay{}
 		if q.is.Record.Held() == nil && q.LinksDue() > h.is.Origin.LinksDue { // An appeal's hearing has one question.
-			h.is.Origin.LinksDue, h.matter.LinksDue, h.served = q.LinksDue(), q.LinksDue(), nil
+			h.is.Origin.LinksDue, h.served = q.LinksDue(), nil
 		}
 		spent.takeUp(q)
 		k.attach(h, q)

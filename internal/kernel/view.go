@@ -82,7 +82,7 @@ func (k *Kernel) Docket(q *Question) int {
 }
 
 // ID returns the hearing's number.
-func (h *Hearing) ID() record.HearingID { return h.is.Record.ID }
+func (h *Hearing) ID() record.HearingID { return h.id }
 
 // InMemory reports whether the hearing has yet to leave it.
 func (h *Hearing) InMemory() bool { return h.inMemory }
@@ -94,7 +94,7 @@ func (h *Hearing) Slot() int { return h.slot }
 func (h *Hearing) Called() certificate.Moment { return h.is.Record.Called }
 
 // Drawn reports whether its seal has come.
-func (h *Hearing) Drawn() bool { return h.is.Record.Draw.Seed != record.Digest{} }
+func (h *Hearing) Drawn() bool { return h.isDrawn }
 
 // Validators counts those who could be seated.
 func (h *Hearing) Validators() int { return int(h.validators) }
@@ -217,7 +217,7 @@ func (h *Hearing) Strays() ballot.Set {
 		return h.straysOnText()
 	}
 	const usual = 16 // votes, which need no allocation
-	r, c := &h.is.Record, h.matter.Case
+	r, c := &h.is.Record, h.asked
 	kinds, answers, weights := make([]int, 0, usual), make([]contract.Answer, 0, usual), make([]int, 0, usual)
 	for vote, said := range r.Said(h.template) {
 		if said.Twin < vote {
@@ -379,7 +379,7 @@ func (q *Question) sample(h *certificate.Hearing, most int) sample {
 			continue
 		}
 		if s.giving[vote] == 0 {
-			s.answers[vote] = q.hearing.matter.Rule(votes[vote].Vote).Answer
+			s.answers[vote] = q.hearing.rule(votes[vote].Vote).Answer
 		}
 		if !s.answers[vote].IsZero() {
 			s.giving[vote]++
