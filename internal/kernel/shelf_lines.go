@@ -117,7 +117,7 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 		h.is.Parked = k.is.Now
 	}
 	h.is.Trouble, h.is.Lacked = why, h.lacked()
-	h.is.Origin.Seen = h.seen(h.waiting[0])
+	h.is.Origin.Seen, h.served = h.seen(h.waiting[0]), nil
 	if why != record.Well {
 		h.noteDowntime(due)
 	}
