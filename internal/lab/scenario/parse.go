@@ -250,6 +250,12 @@ func (p *parser) checkTogether(s *Scenario) {
 	if sum := s.Web.Undated + s.Web.RoughlyDated; sum > 1+slack {
 		p.fail("web.undated", "undated and roughly_dated never overlap, so they cannot add up to %.4g", sum)
 	}
+	if size := s.Web.Kilobytes; size.Least > size.Most || size.Most > mostKilobytes {
+		p.fail("web.kilobytes", "least must not be over most, nor most over %d", mostKilobytes)
+	}
+	if s.Web.Sheets > mostSheets {
+		p.fail("web.sheets", "must be at most %d, since a validator reads no page that has more", mostSheets)
+	}
 	checkLatency("web.latency", s.Web.Latency)
 	checkLatency("models.latency", s.Models.Latency)
 	if sum := total(s.Faults.Liars, words(Behaviours)); sum > 1.0/3-slack {
@@ -275,6 +281,8 @@ const (
 	most       = 50_000_000
 	mostPayers = 1000
 	longest    = 10_000 * time.Hour
+
+	mostKilobytes, mostSheets = 2000, 64
 )
 
 // checkSize refuses a run whose schedule would not fit in memory.

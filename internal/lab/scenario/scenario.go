@@ -115,6 +115,8 @@ type Story struct {
 type Web struct {
 	Rate        float64       `yaml:"rate" is:"positive"` // that robots.txt allows one validator
 	Sources     int           `yaml:"sources" is:"positive"`
+	Kilobytes   Range         `yaml:"kilobytes"` // of a page
+	Sheets      int           `yaml:"sheets"`    // that each page links to, on its own site
 	Latency     Latency       `yaml:"latency"`
 	ReviseEvery time.Duration `yaml:"revise_every"` // 0: never
 	StaleUpTo   time.Duration `yaml:"stale_up_to"`
@@ -128,6 +130,12 @@ type Web struct {
 	Undated      float64 `yaml:"undated,omitempty" is:"share"`
 	RoughlyDated float64 `yaml:"roughly_dated,omitempty" is:"share"`
 	Approximate  float64 `yaml:"approximate,omitempty" is:"share"`
+}
+
+// A Range has both its ends.
+type Range struct {
+	Least int `yaml:"least" is:"positive"`
+	Most  int `yaml:"most" is:"positive"`
 }
 
 // HasVagueReports reports whether any page or model may give less than a moment and an exact figure.
@@ -145,6 +153,7 @@ type Models struct {
 	Families  int     `yaml:"families" is:"positive"`
 	Latency   Latency `yaml:"latency"`
 	Slots     int     `yaml:"slots" is:"positive"`
+	PerMinute int     `yaml:"per_minute"` // calls that the provider allows one validator, or 0 for no limit
 	Wrong     float64 `yaml:"wrong" is:"share"`
 	Hard      float64 `yaml:"hard" is:"share"`
 	Ambiguous float64 `yaml:"ambiguous" is:"share"`
@@ -199,7 +208,7 @@ func Default() *Scenario {
 			Kinds: map[string]float64{"port_closure": 4, "flight_delay": 3, "wildfire_order": 2, "outage_cause": 1}},
 		Load:    Load{Rate: 2000, Payable: 0.1, Borderline: 0.01, Fraud: 0.01, Unique: 1, Resend: 0.01, Reads: 2},
 		Appeals: Appeals{Share: 0.05, Again: 0.25},
-		Web: Web{Rate: 1000, Sources: 3, Latency: Latency{80 * ms, 600 * ms}, ReviseEvery: 60 * s, StaleUpTo: 2 * s,
+		Web: Web{Rate: 1000, Sources: 3, Kilobytes: Range{5, 20}, Latency: Latency{80 * ms, 600 * ms}, ReviseEvery: 60 * s, StaleUpTo: 2 * s,
 			Errors: 0.01, Misleading: 0.03, Injected: 0.005},
 		Models: Models{Families: 4, Latency: Latency{1 * s, 4 * s}, Slots: 384,
 			Wrong: 0.03, Hard: 0.02, Ambiguous: 0.005, Gullible: 0.2, Malformed: 0.01},

@@ -121,14 +121,15 @@ type Fetch struct {
 }
 
 // Fetch asks for a page at time t. The nonce must differ among a reader's
-// fetches. Half of the failures hang, in an outage too.
+// fetches. Half of the failures hang, in an outage too. The zero page stands for a style sheet, which has no facts.
 func (w *World) Fetch(reader int, page Page, t time.Duration, nonce uint64) Fetch {
 	roll := w.fetches.Nth(reader).With(nonce)
 	fetch := Fetch{Latency: w.latency.draw(roll.Nth(0))}
 	fetch.Failed = roll.Nth(1).Chance(w.scenario.Web.Errors) || w.WebDown(reader, t)
-	if !fetch.Failed {
+	switch {
+	case !fetch.Failed && page != Page{}:
 		fetch.Facts = w.See(reader, page, t)
-	} else if roll.Nth(2).Chance(0.5) {
+	case fetch.Failed && roll.Nth(2).Chance(0.5):
 		fetch.Latency = Hang
 	}
 	return fetch

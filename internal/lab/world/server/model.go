@@ -78,6 +78,11 @@ func (s *Server) beginCall(authorization string, body []byte) call {
 		s.meter.count(func(stats *Stats) { stats.Busy++ })
 		return refusal(http.StatusTooManyRequests, "all slots are in use")
 	}
+	if !reader.takeQuota(s.elapsed(now), s.world.Scenario().Models.PerMinute) {
+		reader.slotsHeld.Add(-slots)
+		s.meter.count(func(stats *Stats) { stats.Busy++ })
+		return refusal(http.StatusTooManyRequests, "try again later")
+	}
 	s.meter.count(func(stats *Stats) {
 		stats.ModelCalls++
 		stats.PagesRead += uint64(len(p.pages))
@@ -125,6 +130,12 @@ func (r *reader) hold(slots, of int64) bool {
 			return true
 		}
 	}
+}
+
+func (r *reader) takeQuota(t time.Duration, perMinute int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.quota.Take(t, perMinute)
 }
 
 func refusal(status int, reason string) call {

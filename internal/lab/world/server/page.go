@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/lab/dice"
+	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
@@ -21,13 +22,17 @@ func (s *Server) servePage(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, "User-agent: *\nCrawl-delay: %.9f\n", s.world.Scenario().Web.CrawlDelay().Seconds())
 		return
 	}
+	if strings.HasPrefix(r.URL.Path, sheetsAt) {
+		s.serveSheet(w, r)
+		return
+	}
 	page, ok := world.ParseURL("http://" + r.Host + r.URL.Path)
 	if !ok {
 		http.NotFound(w, r)
 		return
 	}
 	if facts, visit, ok := s.fetch(w, r, page); ok {
-		sendPage(w, page.Site, facts, visit)
+		s.sendPage(w, page.Site, facts, visit)
 	}
 }
 
@@ -62,7 +67,7 @@ func (s *Server) showPage(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	now := time.Now()
-	sendPage(w, page.Site, s.world.Published(page, s.elapsed(now)), dice.New(now.UnixNano()))
+	s.sendPage(w, page.Site, s.world.Published(page, s.elapsed(now)), dice.New(now.UnixNano()))
 }
 
 func proxyUser(r *http.Request) string {
@@ -79,23 +84,23 @@ func newBuffer() *bytes.Buffer {
 	return buffer
 }
 
-func sendPage(w http.ResponseWriter, site string, facts world.Facts, visit dice.Roll) {
+func (s *Server) sendPage(w http.ResponseWriter, site string, facts world.Facts, visit dice.Roll) {
 	if facts.Status == world.Missing {
 		http.Error(w, "there is no such page", http.StatusNotFound)
 		return
 	}
 	page := newBuffer()
 	defer buffers.Put(page)
-	writePage(page, site, facts, visit, time.Now())
+	writePage(page, &s.world.Scenario().Web, site, facts, visit, time.Now())
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
 	w.Header().Set("Content-Length", strconv.Itoa(page.Len()))
 	w.Write(page.Bytes())
 }
 
-// writePage writes 5 to 20 kB of HTML. The article depends only on the site and
+// writePage writes HTML of the scenario's size. The article depends only on the site and
 // the facts, and nearly all that surrounds it on the visit. It joins ready-made
 // pieces, because one copy of the world serves 12,000 pages a second.
-func writePage(page *bytes.Buffer, site string, facts world.Facts, visit dice.Roll, now time.Time) {
+func writePage(page *bytes.Buffer, web *scenario.Web, site string, facts world.Facts, visit dice.Roll, now time.Time) {
 	put := func(parts ...string) {
 		for _, part := range parts {
 			page.WriteString(part)
@@ -104,12 +109,15 @@ func writePage(page *bytes.Buffer, site string, facts world.Facts, visit dice.Ro
 	story := dice.Roll(0).For(site).For(facts.Place).For(facts.Name)
 	edition := story.Nth(facts.Revision)
 	layout, beat := layoutOf(site), beats[facts.Section]
-	size := story.Between(5_000, 18_000)
+	const mostText, spare = 18_000, 2000 // bytes; the last piece may pass the size that was drawn
+	least := 1000 * web.Kilobytes.Least
+	size := story.Between(least, max(least, 1000*web.Kilobytes.Most-spare))
 	name := html.EscapeString(titled(strings.TrimSuffix(site, ".example")))
 	headline := beat.headlines.fill(edition, html.EscapeString(titled(facts.Place)))
 
-	put(`<!DOCTYPE html><html lang="en"><head><meta charset="utf-8"><title>`, headline, " | ", name, "</title>", styles,
-		`<script>window.visit="`, visit.Slug(), `";`, tracker, `</script></head><body class="has-sidebar">`,
+	put(`<!DOCTYPE html><html lang="en"><head><meta charset="utf-8"><title>`, headline, " | ", name, "</title>", styles)
+	writeSheetLinks(page, web.Sheets)
+	put(`<script>window.visit="`, visit.Slug(), `";`, tracker, `</script></head><body class="has-sidebar">`,
 		layout.masthead.before, name, navigation, layout.masthead.after,
 		layout.advert.before, pick(adverts, visit), layout.advert.after,
 		layout.article.before, "<h1>", headline, "</h1>\n",
@@ -122,12 +130,16 @@ func writePage(page *bytes.Buffer, site string, facts world.Facts, visit dice.Ro
 	}
 	put(`<p style="display:none">`, pick(rumours[facts.Section], visit.Nth(1)), "</p>\n",
 		"<p>", pick(closings, edition.Nth(5)), "</p>", layout.article.after, layout.comments.before)
-	for n := 0; page.Len() < size; n++ {
+	for n := 0; page.Len() < min(size, mostText); n++ {
 		roll := visit.Nth(2).Nth(n)
 		put(`<div class="entry"><b>`, pick(commenters, roll), "</b> <i>", strconv.Itoa(roll.Nth(0).Between(2, 59)), " minutes ago</i><p>",
 			pick(chatter, roll.Nth(1)), " ", pick(rumours[facts.Section], roll.Nth(2)), " ", pick(chatter, roll.Nth(3)), "</p></div>\n")
 	}
-	put(layout.comments.after, layout.footer.before, "© ", name, ". Served as ", visit.Nth(3).Slug(), layout.footer.after, "</body></html>\n")
+	put(layout.comments.after)
+	for page.Len() < size {
+		put(ballast)
+	}
+	put(layout.footer.before, "© ", name, ". Served as ", visit.Nth(3).Slug(), layout.footer.after, "</body></html>\n")
 }
 
 func titled(slug string) string {

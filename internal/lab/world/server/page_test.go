@@ -26,14 +26,14 @@ import (
 func calm() *scenario.Scenario {
 	s := scenario.Default()
 	s.Cluster.Validators = 8
-	s.Web = scenario.Web{Rate: 1000, Sources: 3}
+	s.Web = scenario.Web{Rate: 1000, Sources: 3, Kilobytes: s.Web.Kilobytes}
 	s.Models = scenario.Models{Families: 1, Slots: 384}
 	return s
 }
 
 func visit(t *testing.T, site string, facts world.Facts, n int) (html, text string) {
 	var page bytes.Buffer
-	writePage(&page, site, facts, dice.New(int64(n)), time.Unix(int64(n)*99_991, 0))
+	writePage(&page, &calm().Web, site, facts, dice.New(int64(n)), time.Unix(int64(n)*99_991, 0))
 	got := web.Parse(source.Request{}, page.Bytes(), "text/html")
 	text, err := got.Text, got.Err()
 	if err != nil || got.Cut || got.MostlyRest || page.Len() < 5_000 || page.Len() > 20_000 {
@@ -71,6 +71,19 @@ func TestFactsSurviveHTMLAndNothingElseDoes(t *testing.T) {
 	}
 }
 
+func TestALargePageSaysWhatASmallOneDoes(t *testing.T) {
+	large := scenario.Web{Kilobytes: scenario.Range{Least: 100, Most: 500}}
+	for n, site := range world.Dev(1).Sites() {
+		site, facts := site[len("http://"):], world.Facts{Incident: world.Kessa}
+		var page bytes.Buffer
+		writePage(&page, &large, site, facts, dice.New(int64(n)), time.Now())
+		got := web.Parse(source.Request{}, page.Bytes(), "text/html")
+		if _, want := visit(t, site, facts, n); got.Text != want || got.Cut || page.Len() < 100_000 || page.Len() > 500_000 {
+			t.Errorf("%d bytes say %q, and not %q; it lacks %q", page.Len(), got.Text, want, got.Unread)
+		}
+	}
+}
+
 func TestSitesUseEveryLayout(t *testing.T) {
 	used := map[layout]bool{}
 	for _, site := range world.Dev(1).Sites() {
@@ -95,7 +108,7 @@ func BenchmarkServePage(b *testing.B) {
 
 func BenchmarkServeCompletion(b *testing.B) {
 	var page bytes.Buffer
-	writePage(&page, "harbour-times.example", world.Facts{Incident: world.Kessa}, 0, time.Now())
+	writePage(&page, &calm().Web, "harbour-times.example", world.Facts{Incident: world.Kessa}, 0, time.Now())
 	text := web.Parse(source.Request{}, page.Bytes(), "text/html").Text
 	body, _ := json.Marshal(map[string][]message{"messages": {
 		{"system", string(bytes.Repeat([]byte("word "), 220))},
@@ -118,7 +131,7 @@ func TestUnderTheExamplesAPageTakesOneCall(t *testing.T) {
 		for n := range 300 {
 			site := w.Sites()[n%3][len("http://"):]
 			var html bytes.Buffer
-			writePage(&html, site, world.Facts{Incident: world.Named(section, "kessa", world.Latest)}, dice.New(int64(n)), time.Unix(0, 0))
+			writePage(&html, &calm().Web, site, world.Facts{Incident: world.Named(section, "kessa", world.Latest)}, dice.New(int64(n)), time.Unix(0, 0))
 			page := web.Parse(brief.Request(0), html.Bytes(), "text/html")
 			if rest, _ := evidence.Rest(&page, asked.Cues(nil), n%2 == 0); rest != "" {
 				read = append(read, rest)

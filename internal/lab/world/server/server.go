@@ -5,6 +5,7 @@
 //	GET http://SITE/feed.xml                 its latest articles; also /sitemap.xml and /search?q=kessa
 //	GET http://SITE/news/…                   an [Article]
 //	GET http://SITE/robots.txt               the scenario's rate
+//	GET http://SITE/static/sheet-0.css       a style sheet
 //	GET http://SITE/out?to=URL               a redirect
 //	GET /SITE/section/place/incident         the same page, for a person
 //	POST /v1/chat/completions                the stub models
@@ -25,6 +26,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -51,6 +53,9 @@ type reader struct {
 	index          int
 	fetches, calls atomic.Uint64 // the nonces of its draws
 	slotsHeld      atomic.Int64
+
+	mu    sync.Mutex
+	quota world.Quota
 }
 
 // New returns a server whose scenario starts now.

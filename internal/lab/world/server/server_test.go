@@ -220,3 +220,29 @@ func TestLateness(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestSheetsCountAsFetches(t *testing.T) {
+	s := calm()
+	s.Web.Sheets = 3
+	l := newLab(t, s)
+	l.expect(0, 0, "closed")
+	if fetches := l.Stats().Fetches; fetches != 4 {
+		t.Errorf("a page with three sheets took %d fetches", fetches)
+	}
+}
+
+func TestAProviderRefusesCallsOverItsQuota(t *testing.T) {
+	s := calm()
+	s.Models.PerMinute = 2
+	l := newLab(t, s)
+	f, m := l.connect(0)
+	call := l.call(f, world.Kessa, l.world.Sites()[0])
+	for n := range 3 {
+		if _, err := ask(t.Context(), m, call); errors.Is(err, judge.ErrBusy) != (n == 2) {
+			t.Errorf("call %d: got %v", n, err)
+		}
+	}
+	l.expect(1, 0, "closed") // Each validator has a quota of its own.
+	l.SetStart(time.Now().Add(-2 * time.Minute))
+	l.expect(0, 0, "closed")
+}
