@@ -34,7 +34,7 @@ func (j *Judge) fetch(t *task, request source.Request) *Fetch {
 	if f != nil && f.Request != request {
 		f = nil
 	}
-	tooOld := f != nil && (f.phase == running || f.phase == done) && (f.began < t.Called || f.startedAt.Before(t.doubted) || j.hasOutwaited(t, f))
+	tooOld := f != nil && (f.phase == running || f.phase == done) && (f.began < t.Called || f.startedAt.Before(t.doubted) || j.hasOutwaited(t, f) || f.hasSheetsBefore(t.sheetsSince()))
 	if f == nil || f.phase == failed || tooOld || t.wouldPassOver(f) {
 		f = &Fetch{Request: request, earlier: f.lastRead(), got: nothingYet}
 		j.fresh[key] = f
@@ -69,6 +69,28 @@ func (f *Fetch) oldest() (first record.HearingID) {
 		}
 	}
 	return first
+}
+
+// sheetsSince returns the time from which a task needs style sheets, or zero if kept ones will do. A sheet may
+// strike out a figure, so a second opinion must not rest on a copy from before the first.
+func (t *task) sheetsSince() time.Time {
+	if t.Appeal || t.Repeat {
+		return t.began
+	}
+	return time.Time{}
+}
+
+func (f *Fetch) sheetsSince() (latest time.Time) {
+	for _, t := range f.waiting {
+		if since := t.sheetsSince(); !t.done && since.After(latest) {
+			latest = since
+		}
+	}
+	return latest
+}
+
+func (f *Fetch) hasSheetsBefore(since time.Time) bool {
+	return !f.got.SheetsAt.IsZero() && f.got.SheetsAt.Before(since)
 }
 
 // inLine reports whether a fetch lacks only its turn at the validator's own rate, though its site may be holding another application that shares it.
@@ -153,6 +175,8 @@ func (j *Judge) OnFetched(now time.Time, f *Fetch, page *source.Page) {
 		f.noTurn = page.NoTurn
 	}
 	switch {
+	case f.hasSheetsBefore(f.sheetsSince()): // An appeal has joined it meanwhile.
+		next = queued
 	case page.Outcome != source.Unavailable:
 		next, f.earlier = done, nil
 	case page.Reason == source.Unreachable:

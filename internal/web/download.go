@@ -63,6 +63,9 @@ type download struct {
 
 	etag, lastModified string
 	sent               time.Time
+
+	checked time.Time     // when the site was last asked for it, if it is a style sheet
+	life    time.Duration // for which it may be used from then on
 }
 
 type purpose int
@@ -80,6 +83,7 @@ type trip struct {
 	sent      int           // requests, each of which took a turn
 	forRobots int           // of those. After as many as one file may need, it asks for no other, but the next read goes on from there
 	isOfPart  bool          // a sheet or a frame
+	paid      []*line       // in which its page's turn covers its first request
 }
 
 func (f *Fetcher) download(ctx context.Context, request source.Request) (download, error) {
@@ -169,6 +173,7 @@ func (f *Fetcher) get(ctx context.Context, address *url.URL, why purpose, accept
 		setIf(request.Header, "If-Modified-Since", earlier.lastModified)
 	}
 	f.addKeys(request)
+	asked := time.Now()
 	response, err := f.transport.RoundTrip(request)
 	if err != nil {
 		return download{}, err
@@ -176,13 +181,17 @@ func (f *Fetcher) get(ctx context.Context, address *url.URL, why purpose, accept
 	defer response.Body.Close()
 
 	d := describe(address, response)
+	if accept == acceptSheet {
+		d.checked, d.life = asked, sheetLife(response.Header, asked)
+	}
 	if why == forPage && accept != acceptSheet && (d.status < http.StatusBadRequest || d.isMissing()) && isStale(response.Header, d.sent) {
 		return download{}, errStale
 	}
 	if response.StatusCode == http.StatusNotModified && isKept {
-		if stated := response.Header.Get("Last-Modified"); earlier.etag != "" || stated == "" || stated == earlier.lastModified {
+		if earlier.isNamedBy(response.Header) {
 			earlier.goesOn = earlier.goesOn || d.goesOn // A page that is full stays the same when the next is begun.
 			earlier.rows = max(earlier.rows, d.rows)
+			earlier.checked, earlier.life = d.checked, d.life
 			return earlier, nil
 		}
 		f.copies.remove(key)
@@ -269,6 +278,19 @@ func describe(address *url.URL, response *http.Response) download {
 		d.etag = ""
 	}
 	return d
+}
+
+// isNamedBy reports whether the headers of a 304 can be about this copy. Servers weaken a tag, or add to it, when they pack a page.
+func (d download) isNamedBy(header http.Header) bool {
+	if d.etag == "" {
+		stated := header.Get("Last-Modified")
+		return stated == "" || stated == d.lastModified
+	}
+	bare := func(tag string) string {
+		return strings.TrimSuffix(strings.Trim(strings.TrimPrefix(tag, "W/"), `"`), "-gzip")
+	}
+	stated := header.Get("ETag")
+	return stated == "" || bare(stated) == bare(d.etag)
 }
 
 func (d download) hasPage() bool {

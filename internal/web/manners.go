@@ -54,6 +54,9 @@ func (f *Fetcher) takeTurn(ctx context.Context, t *trip, address *url.URL) error
 		return err
 	}
 	for _, line := range f.linesFor(address) {
+		if slices.Contains(t.paid, line) {
+			continue
+		}
 		longest := FirstWait
 		if t.sent > 0 {
 			longest = redirectWait + line.lap()
@@ -62,7 +65,7 @@ func (f *Fetcher) takeTurn(ctx context.Context, t *trip, address *url.URL) error
 			return cmp.Or(ctx.Err(), error(waitError{until: time.Now(), noTurn: true}))
 		}
 	}
-	t.sent++
+	t.sent, t.paid = t.sent+1, nil
 	return f.checkHold(ctx, address)
 }
 

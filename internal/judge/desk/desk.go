@@ -227,7 +227,7 @@ func (d *Desk) saveAndCommit() {
 
 func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
 	errand.GrowStack()
-	page := d.web.Read(web.Ranked(web.For(ctx, f.For()), uint64(f.Oldest)), f.Request)
+	page := d.web.Read(web.SheetsSince(web.Ranked(web.For(ctx, f.For()), uint64(f.Oldest)), f.SheetsSince), f.Request)
 
 	d.counting.Lock()
 	switch {
