@@ -20,7 +20,6 @@ import (
 type app struct {
 	abci.BaseApplication
 	*Comet
-	address   []byte // this validator's, in votes
 	untimely  []byte // the hash of the last block that it refused for its stamp
 	overruled int    // how many blocks in a row were decided all the same
 	warning   rate.Sometimes
@@ -185,6 +184,9 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	if rs.Step == cstypes.RoundStepPrevote {
 		a.disk.writeAhead()
 	}
+	if rs.Step == cstypes.RoundStepCommit {
+		a.skipDelayMetrics()
+	}
 	if lock := a.signer.forgottenLock(); lock != nil && lock.Height == rs.Height {
 		// The notes do not say which majorities consensus was told of, and it may need this one to lock again.
 		expectMajority(rs.Votes, &types.Vote{Type: cmtproto.PrevoteType, Round: lock.Round, BlockID: lock.BlockID})
@@ -206,8 +208,10 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	}
 }
 
+func (c *Comet) isOwn(v *types.Vote) bool { return bytes.Equal(v.ValidatorAddress, c.address) }
+
 func (a *app) onVote(v *types.Vote) {
-	own := bytes.Equal(v.ValidatorAddress, a.address)
+	own := a.isOwn(v)
 	if own && a.signer.hasNotSigned(v) {
 		a.signer.onStrayVote(v)
 	}

@@ -109,7 +109,7 @@ type extent struct {
 	Sum         uint32
 }
 
-func checksum(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) }
+func checksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
 // appendExtent adds data to a recipe. It lies at that start in the file, if there is one.
 func appendExtent(recipe []byte, f bulkFile, start int64, data []byte) []byte {

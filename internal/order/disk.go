@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
@@ -345,6 +346,17 @@ func (d *disk) Write(note []byte) (int, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.notes.Write(note)
+}
+
+// noteVotes is Write for some votes from peers.
+func (d *disk) noteVotes(votes []*types.Vote) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	const mostNoteBytes = 300
+	d.notes.Grow(len(votes) * mostNoteBytes)
+	for _, v := range votes {
+		d.notes.Write(appendVoteNote(d.notes.AvailableBuffer(), v))
+	}
 }
 
 // notePart runs a write of notes, and remembers where that put a block's part, which must never change.

@@ -147,7 +147,7 @@ func (g *gossip) announce() {
 func (g *gossip) onVote(rs *cstypes.RoundState, v *types.Vote, own bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if it := g.shelveVote(v); it != nil {
+	if it := g.shelveVote(v, new(packVote(v))); it != nil {
 		it.frame = newFrame(kindVote, position{v.Height, v.Round}, encode(v.ToProto()))
 		when := atOnce
 		if own {
@@ -220,13 +220,12 @@ func (g *gossip) shelve(f frame) {
 }
 
 // shelveVote is reserve for a vote.
-func (g *gossip) shelveVote(v *types.Vote) *item {
-	packed := packVote(v)
-	it := g.reserve(v.Height, g.idOfVote(packed))
+func (g *gossip) shelveVote(v *types.Vote, packed *packedVote) *item {
+	it := g.reserve(v.Height, g.idOfVote(*packed))
 	if place := slotOf(v); it != nil && !g.open.voted[place] {
 		g.open.voted[place] = true
 		g.open.turnout[place.slot]++
-		g.count(packed)
+		g.count(*packed)
 	}
 	if g.open.turnout[slot{g.at.height, g.at.round, cmtproto.PrevoteType}] >= g.chain.at(g.at.height).supermajority() {
 		g.callLast()
@@ -235,19 +234,28 @@ func (g *gossip) shelveVote(v *types.Vote) *item {
 }
 
 // shelveFirsts shelves checked votes, but for a validator's second in one step. Only consensus knows if that is of use.
-func (g *gossip) shelveFirsts(when haste, votes []*types.Vote) {
+// It divides them into those that can travel as a convoy, and the rest.
+func (g *gossip) shelveFirsts(when haste, votes []*types.Vote) (convoy, rest []*types.Vote) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, v := range votes {
+	convoy, rows := make([]*types.Vote, 0, len(votes)), make([]packedVote, len(votes))
+	for i, v := range votes {
+		rows[i] = packVote(v)
 		if g.open.voted[slotOf(v)] {
-			if held := g.open.seen[g.idOfVote(packVote(v))]; held == nil || !held.shelved {
+			if held := g.open.seen[g.idOfVote(rows[i])]; held == nil || !held.shelved {
 				g.sieve.beWary()
 			}
-		} else if it := g.shelveVote(v); it != nil {
-			it.vote = new(packVote(v))
+		} else if it := g.shelveVote(v, &rows[i]); it != nil {
+			it.vote = &rows[i]
 			g.passOn(it, slotOf(v).slot, when)
+			if g.onlyCounts(v) {
+				convoy = append(convoy, v)
+				continue
+			}
 		}
+		rest = append(rest, v)
 	}
+	return convoy, rest
 }
 
 func slotOf(v *types.Vote) voterSlot {

@@ -17,7 +17,7 @@
 //	peers              roster.go scout.go distance.go route.go frame.go, and package mesh
 //	faulty peers       conduct.go evidence.go
 //	votes and blocks   gossip.go peer.go intake.go majority.go catchup.go decided.go
-//	votes in groups    votes.go teller.go sieve.go checked.go
+//	votes in groups    votes.go teller.go sieve.go checked.go convoy.go votebytes.go
 //	blocks in stripes  stripes.go
 //	keeping blocks     disk.go bulk.go fuse.go blocks.go anchor.go
 //	changing members   change.go chain.go handover.go company.go inquiry.go

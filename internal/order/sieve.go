@@ -185,8 +185,11 @@ func (g *gossip) siftGroup(when haste, votes []*types.Vote, links []*mesh.Link) 
 func (g *gossip) pass(when haste, votes ...*types.Vote) {
 	g.passing.Lock()
 	defer g.passing.Unlock()
-	g.shelveFirsts(when, votes)
-	for _, v := range votes {
+	convoy, rest := g.shelveFirsts(when, votes)
+	if len(convoy) > 0 {
+		rest = slices.Insert(rest, 0, g.notebook.convoys.form(convoy))
+	}
+	for _, v := range rest {
 		_, _ = g.consensus.AddVote(v, fromPeer) // It only queues the vote.
 	}
 }

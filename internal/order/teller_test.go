@@ -3,9 +3,11 @@ package order
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cometbft/cometbft/libs/events"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
 
@@ -162,5 +164,52 @@ func testRepeatsToATellerLeaveNothingBehind(t *testing.T) {
 	defer g.mu.Unlock()
 	if holders := len(g.open.seen[g.idOfVote(packVote(v))].holders); holders != 1 {
 		t.Errorf("a vote from one link has %d holders", holders)
+	}
+}
+
+// Four of the seven travel as a convoy, and consensus takes only one of those from its queue.
+func TestSeamAConvoyIsCountedAndNotedLikeAnyVotes(t *testing.T) {
+	virtual.Parallel(t, testSeamAConvoyIsCountedAndNotedLikeAnyVotes)
+}
+
+func testSeamAConvoyIsCountedAndNotedLikeAnyVotes(t *testing.T) {
+	s, _ := tellerScript(t, time.Hour)
+	s.victim.signer.clearAbove(0)
+	block := s.propose(0, "entry")
+	s.ownVote()
+	var heard atomic.Int32
+	source := private(s.victim.consensus, "evsw").Interface().(events.EventSwitch)
+	s.must(source.AddListenerForEvent("test", types.EventVote, func(data events.EventData) {
+		if v := data.(*types.Vote); v.Type == prevote && !s.victim.isOwn(v) {
+			heard.Add(1)
+		}
+	}))
+	majority := s.majorityFor(0, block)
+	s.must(s.tally(turnL, majority...))
+	s.await("its precommit", func() bool { return s.precommitted(0, block) != nil })
+	if n := heard.Load(); n > 4 {
+		t.Errorf("consensus took %d of the 7 votes from its queue", n)
+	}
+
+	s.cutPower(s.victim.cfg.Self)
+	s.restart()
+	if rs := s.victim.consensus.GetRoundState(); !rs.LockedBlock.HashesTo(block.Hash) || !s.counted(majority[0]) {
+		t.Errorf("after a loss of power it is locked on %v, by %v", rs.LockedBlock.Hash(), rs.Votes.Prevotes(0))
+	}
+}
+
+func TestAConvoyLeavesTheVoteThatMakesAMajorityToConsensus(t *testing.T) {
+	virtual.Parallel(t, testAConvoyLeavesTheVoteThatMakesAMajorityToConsensus)
+}
+
+func testAConvoyLeavesTheVoteThatMakesAMajorityToConsensus(t *testing.T) {
+	s, block := tellerScript(t, time.Hour)
+	g, own := s.victim.gossip, s.signed(3, 0, prevote, block)
+	convoy, rest := g.shelveFirsts(keptBack, append([]*types.Vote{own}, s.majorityFor(0, block)...))
+	if !g.isOwn(own) || slices.Contains(convoy, own) || len(convoy) != 4 || len(rest) != 4 {
+		t.Errorf("of 8 votes with its own first, %d are in the convoy: %v", len(convoy), convoy)
+	}
+	if convoy, _ = g.shelveFirsts(keptBack, s.majorityFor(1, block)); len(convoy) != 5 {
+		t.Errorf("of 7 votes without its own, %d are in the convoy; 5 leave room for its own, short of a majority", len(convoy))
 	}
 }
