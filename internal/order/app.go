@@ -148,7 +148,9 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 		a.regroup()
 		a.leaveIfPast(req.Height)
 	}
-	return &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(req.Txs)), AppHash: a.chain.past(req.Height + 1)}, nil
+	past := a.chain.past(req.Height + 1)
+	a.appHash.Store(&past)
+	return &abci.ResponseFinalizeBlock{TxResults: emptyResults(len(req.Txs)), AppHash: past}, nil
 }
 
 // doubtClock takes each decided block. One refusal shows nothing: after a restart or a pause, the first proposal is stale.

@@ -214,7 +214,7 @@ func (g *gossip) wellEncoded(height int64, raw []byte) bool {
 	}
 	// Consensus also panics if the others vote for a block that it finds invalid,
 	// as it would the first after a recovery that this node has missed.
-	if !bytes.Equal(block.Header.AppHash, g.consensus.GetState().AppHash) {
+	if !bytes.Equal(block.Header.AppHash, *g.appHash.Load()) {
 		return false
 	}
 	header, err := types.HeaderFromProto(&block.Header)

@@ -77,27 +77,24 @@ func (a *app) timely(stamp time.Time) bool {
 		return a.blocks.stamped.Sub(now) > maxSkew && time.Since(a.blocks.counted) >= CreepTime
 	}
 	earliest := later(least, now.Add(-a.staleness()))
-	earliest = later(earliest, a.lastDecided().Truncate(time.Millisecond))
-	return !stamp.Before(earliest) && !stamp.After(later(least, now.Add(maxSkew)))
+	return !stamp.Before(earliest) && !stamp.After(later(least, now.Add(maxSkew))) && a.followsLastBlock(stamp)
 }
 
 // staleness is how far behind this node's clock a new block's stamp may be.
 func (a *app) staleness() time.Duration { return maxSkew + a.progress.get().roundLimit }
 
-// lastDecided returns a time that some honest clock showed when the last block already existed. The median
-// of the proposal's commit is one, and any honest proposer can keep to it. But liars and
+// followsLastBlock reports whether a stamp is no earlier than a time that some honest clock showed when the last block already existed.
+// The median of the proposal's commit is one, and any honest proposer can keep to it. But liars and
 // one wrong clock can put that far ahead, so this node's own time of the decision will do too.
-func (a *app) lastDecided() time.Time {
-	if a.blocks.newest.Load() == nil {
-		return time.Time{}
+func (a *app) followsLastBlock(stamp time.Time) bool {
+	follows := func(t time.Time) bool { return !stamp.Before(t.Truncate(time.Millisecond)) }
+	if a.blocks.newest.Load() == nil || follows(a.decided.by(a.cfg.Clock())) {
+		return true
 	}
 	// The header's own time may be a legacy median, which liars alone can choose.
 	commit := a.proposedCommit()
 	median, err := sm.MedianTime(commit, a.chain.at(commit.Height).set)
-	if own := a.decided.by(a.cfg.Clock()); err != nil || own.Before(median) {
-		return own
-	}
-	return median
+	return err == nil && follows(median)
 }
 
 // A glance is what a node's clock showed when something happened.
