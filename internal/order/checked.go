@@ -30,9 +30,12 @@ type keyAndMessage struct {
 // A group passes only if each of its signatures would, by the rules of ZIP 215. If it fails, they are checked one by one.
 func (c *checked) check(epochs *chain, votes ...*types.Vote) (genuine []bool) {
 	group, signed := cmted.BatchVerifier{BatchVerifier: ed25519.NewBatchVerifierWithCapacity(len(votes))}, make([]keyAndMessage, len(votes))
+	const usualBytes = 170
+	messages := make([]byte, 0, len(votes)*usualBytes)
 	for i, v := range votes {
-		r := epochs.at(v.Height)
-		signed[i] = keyAndMessage{r.set.Validators[v.ValidatorIndex].PubKey.(cmted.PubKey), types.VoteSignBytes(r.chainID, v.ToProto())}
+		r, start := epochs.at(v.Height), len(messages)
+		messages = appendSignedVote(messages, r.chainID, v)
+		signed[i] = keyAndMessage{r.set.Validators[v.ValidatorIndex].PubKey.(cmted.PubKey), messages[start:]}
 		if err := group.Add(signed[i].key, signed[i].message, v.Signature); err != nil {
 			panic(fmt.Sprintf("a well-formed vote must have a key and a signature of the right sizes: %v", err))
 		}
