@@ -1,0 +1,33 @@
+package kernel
+
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// Foresee returns the hearing that an appeal would have if it were filed now, or nil if its draw is not known. The hearing has no
+// number, and a copy of the question waits on it. Nothing changes, since nodes hear of an appeal at different moments, or not at all.
+func (k *Kernel) Foresee(id record.QuestionID, a certificate.Appeal, payer string) *Hearing {
+	draw, known := k.NextDraw(id)
+	if !known {
+		return nil
+	}
+	q := new(*k.questions[id])
+	r := &q.is.Record
+	a.Filed, r.Appeals = k.is.Now, slices.Clip(r.Appeals)
+	r.File(a)
+	subject, err := q.asked.WithLinks(r.Cited()).Subject()
+	if err != nil || k.host.Books.NeedsMove(r) != "" {
+		return nil
+	}
+	(&Kernel{View: k.View}).recall(q, &subject) // It needs room of its own to work in.
+
+	h := &Hearing{caller: payer}
+	h.is.Record, h.is.Origin = certificate.Hearing{Subject: subject.Key, Called: k.is.Now, Draw: draw}, q.origin()
+	h.is.Origin.Subject, h.is.Origin.LinksDue, h.waiting = subject, q.LinksDue(), []*Question{q}
+	h.noteOrigin()
+	h.furnish(k.Roster(), q.asked)
+	return h
+}
