@@ -380,3 +380,17 @@ func BenchmarkQuestion(b *testing.B) {
 	}
 	Conclude(setup, c.Findings())
 }
+
+func TestARefutedClaimNeedsATwinThatFellSinceItsLastReview(t *testing.T) {
+	for fell, want := range map[uint64]int{9: 1, 10: 0, 20: 0, 21: 1} {
+		refuted := &certificate.Question{Cause: certificate.Refuted, Appeals: []certificate.Appeal{new(certificate.Question).NextReview(true)}}
+		refuted.Appeals[0].Filed.Height = 10
+		twin := &certificate.Question{Appeals: []certificate.Appeal{
+			{Result: certificate.Won, Decided: certificate.Moment{Height: fell}}, {Result: certificate.Lost, Decided: certificate.Moment{Height: 15}},
+		}}
+		outcomes := []Outcome{{Position: 1, EndedAt: 20, Falls: fallsOf(refuted)}, {Position: 2, EndedAt: 30, Falls: fallsOf(twin)}}
+		if verdict := Conclude(Setup{}, Findings{Outcomes: outcomes}); verdict.Counts[NotStopped] != want {
+			t.Errorf("if the twin fell at height %d: %v", fell, verdict.Counts)
+		}
+	}
+}

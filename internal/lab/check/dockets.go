@@ -27,6 +27,7 @@ type Outcome struct {
 	Award, Paid        int64
 	Began              world.Span // of its loss; zero if its answer does not say
 	Captured           bool       // liars passed its first answer by themselves
+	Falls              Falls
 
 	AcceptedAt, EndedAt uint64 // heights
 	ReadAt              uint64 // if it has not ended, a height that the log had passed when its record was read
@@ -74,6 +75,7 @@ func Conclude(setup Setup, findings ...Findings) Verdict {
 		slices.SortStableFunc(docket, func(a, b *Outcome) int { return cmp.Compare(a.Position, b.Position) })
 		whole := checkPositions(&verdict, subject, docket, unplaced[contract])
 		checkRealTime(&verdict, subject, docket, setup.ClockAllowance)
+		checkRefuted(&verdict, subject, docket)
 		if policy, known := setup.policy(contract); known {
 			replay(&verdict, subject, docket[:whole], policy)
 		}

@@ -58,7 +58,7 @@ func (x *examination) checkCause() {
 	case q.Cause == certificate.ContractFailed && ours:
 		x.fail(TrueCause, "it blames one of the example contracts: %s", q.Reason)
 		return
-	case q.Cause == certificate.ContractFailed:
+	case q.Cause == certificate.ContractFailed, q.Cause == certificate.Refuted: // See [checkRefuted].
 		return
 	case len(q.Rounds) == 0:
 		x.fail(TrueCause, "it had no hearing, and says: %s", q.Reason)

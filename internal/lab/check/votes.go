@@ -23,6 +23,7 @@ type examination struct {
 type finding struct {
 	began    world.Span
 	captured bool
+	falls    Falls
 }
 
 func (x *examination) fail(rule Rule, format string, args ...any) {
@@ -42,6 +43,7 @@ func (c *Checker) examine(q *certificate.Question, grounds Grounds, seals Seals)
 		return x
 	}
 	x.verify(seals)
+	x.falls = fallsOf(q)
 	for i := range q.Rounds {
 		if r := &q.Rounds[i]; r.Count.Verdict == certificate.Passed {
 			x.checkBar(i+1, r)
