@@ -89,7 +89,7 @@ func (n Network) In(history string) Network {
 	return Network(Hash("history", n[:], []byte(history)))
 }
 
-// Sign encodes the batch as an entry: a signature, then the bytes signed.
+// Sign encodes the batch as an entry: a signature, then the bytes signed. That puts its commitments and reveals in the order of their hearings.
 func (b *Batch) Sign(network Network, key ed25519.PrivateKey) []byte {
 	entry := b.pack(make([]byte, ed25519.SignatureSize, 1<<10))
 	message := Hash("batch", network[:], entry[ed25519.SignatureSize:])

@@ -53,16 +53,8 @@ func (b *Bundle) message(network Network, until int64) Digest {
 	return Hash("bundle signature", network[:], b.root.digest[:], Number(uint64(until)))
 }
 
-// On the log, such an ask has inBundle for its kind, and then the number of its bundle within the entry. The first of each
-// bundle gives what they all share. Each bundle's tree follows the requests, from its root, with a number for each branch.
-const (
-	inBundle = 0x80 | Ask
-
-	forkTag, digestTag, firstRequestTag = 0, 1, 2
-
-	// leastRequest is the fewest bytes of one, since a sender pays in bytes for the work that it causes.
-	leastRequest = 32
-)
+// A tree is written from its root, with one of these numbers for each branch. A request's is its place among those of the batch.
+const forkTag, digestTag, firstRequestTag = 0, 1, 2
 
 // A signedBundle is what some asks share.
 type signedBundle struct {
@@ -75,7 +67,7 @@ type signedBundle struct {
 
 // tree writes a branch, with only a digest for each part that has none of some requests. It takes those that it names out of places.
 func (p *packer) tree(b *branch, places map[Digest]int) (namesAny bool) {
-	start := len(p.data)
+	start := len(p.plain)
 	if place, isThere := places[b.digest]; isThere {
 		delete(places, b.digest)
 		p.number(uint64(firstRequestTag + place))
@@ -88,15 +80,28 @@ func (p *packer) tree(b *branch, places map[Digest]int) (namesAny bool) {
 			return true
 		}
 	}
-	p.data = append(append(p.data[:start], digestTag), b.digest[:]...)
+	p.plain = append(append(p.plain[:start], digestTag), b.digest[:]...)
 	return false
+}
+
+// bundle fills an empty one.
+func (u *unpacker) bundle(b *Bundle, requests []Request) {
+	b.has = map[Digest]bool{}
+	b.root = u.tree(b, requests, 0)
+}
+
+// Cut fills an empty bundle, which some of the requests have, from the tree that packed begins with. It returns what follows that.
+func (b *Bundle) Cut(packed []byte, requests []Request) (rest []byte, ok bool) {
+	u := unpacker{rest: packed}
+	u.bundle(b, requests)
+	return u.rest, !u.failed()
 }
 
 // tree reads a branch of a bundle that some of the requests have. Each is named at most once, which bounds the hashing.
 func (u *unpacker) tree(b *Bundle, requests []Request, depth int) *branch {
 	leaf := new(branch)
 	switch tag := u.number(); {
-	case !u.require(!u.failed && depth < bits.Len(MaxBundle)):
+	case !u.require(!u.failed() && depth < bits.Len(MaxBundle)):
 	case tag == forkTag:
 		return fork(u.tree(b, requests, depth+1), u.tree(b, requests, depth+1))
 	case tag == digestTag:
@@ -115,15 +120,13 @@ func (r *Request) PackBundle() []byte {
 	if r.Bundle != nil {
 		p.tree(r.Bundle.root, map[Digest]int{r.Digest(): 0})
 	}
-	return p.data
+	return p.plain
 }
 
 // UnpackBundle is the inverse of [Request.PackBundle]. It gives the request none if the bytes are not one.
 func (r *Request) UnpackBundle(packed []byte) {
-	u := unpacker{rest: packed}
-	r.Bundle = &Bundle{has: map[Digest]bool{}}
-	r.Bundle.root = u.tree(r.Bundle, []Request{*r}, 0)
-	if u.failed {
+	r.Bundle = new(Bundle)
+	if _, ok := r.Bundle.Cut(packed, []Request{*r}); !ok {
 		r.Bundle = nil
 	}
 }

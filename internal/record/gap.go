@@ -109,16 +109,15 @@ func GapOf(site uint8, gaps []Gap) Gap {
 }
 
 func (p *packer) gaps(gaps []Gap) {
-	p.number(uint64(len(gaps)))
-	for _, gap := range gaps {
+	packList(p, gaps, leastRecord, func(gap *Gap) {
 		p.fixed(gap.Site, byte(gap.Cause))
 		p.text(gap.Address)
 		p.text(gap.Detail)
-	}
+	})
 }
 
 func (u *unpacker) gaps() []Gap {
-	return unpackList(u, true, 4, func(gap *Gap) {
+	return unpackList(u, leastRecord, func(gap *Gap) {
 		*gap = Gap{Site: u.byte(), Cause: Cause(u.byte()), Address: u.text(), Detail: u.text()}
 	})
 }

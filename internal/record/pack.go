@@ -1,182 +1,222 @@
 package record
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
-// Votes are most of the log, and every node decodes all of them, so a batch has
-// an encoding of its own:
+// Every node receives, stores and decodes the whole log, so a batch has an encoding of its own:
 //
-//	version, sender, height, a byte of flags, and each list that the flags say is not empty
+//	version, sender, height, the count of the plain bytes, those, and then a stream of bits
 //
-// Numbers are varints. Lists and texts start with their length. A hearing, a time
-// or a share's height is given as a step from the one before, so records in order
-// pack best. Commitments and reveals are listed bare, and then come those that say more.
-// What a validator has spent has no flag: it is there if any bytes are left. So, after that, are seals.
+// What is random, such as a salt, lies among the plain bytes, as do large numbers, which are varints. Counts, flags, small numbers and
+// texts are in the stream of bits. Each list is its length and its records. A hearing or a time is given as a step from the one before.
+//
+// If a bit could stand for a whole record, it would cost every node the work of one. So a batch has at least some bytes for
+// each record, and one for every two characters of text. Zeros make up the rest, which a usual batch never needs.
 const (
-	hasRequests = 1 << iota
-	hasHealth
-	hasCommits
-	hasReveals
-	hasExcuses
-	hasShares
-	hasNonces
-	isHello
+	mostCharacters = 2 // for a byte
+
+	leastRequest = 32
+	leastRecord  = 4
+	leastAddress = len("http://")
 )
 
-type packer struct{ data []byte }
+// A load is what a batch has asked of its readers so far.
+type load struct{ records, characters int }
 
-func (p *packer) number(n uint64) { p.data = binary.AppendUvarint(p.data, n) }
-func (p *packer) fixed(b ...byte) { p.data = append(p.data, b...) }
-func (p *packer) bytes(b []byte)  { p.number(uint64(len(b))); p.fixed(b...) }
-func (p *packer) text(s string)   { p.number(uint64(len(s))); p.data = append(p.data, s...) }
+func (l *load) needs() int { return max(l.records, (l.characters+mostCharacters-1)/mostCharacters) }
 
-func (p *packer) tokens(t Tokens) { p.number(t.Input); p.number(t.Output) }
-
-func packStep[N ~uint64 | ~int64](p *packer, last *N, n N) {
-	p.data, *last = binary.AppendVarint(p.data, int64(n-*last)), n
+// A cursor holds what the next steps are taken from.
+type cursor struct {
+	hearing HearingID
+	height  uint64 // of the batch
+	unix    int64
 }
 
-// packList returns flag, unless the list is empty and so left out.
-func packList[T any](p *packer, flag byte, list []T, pack func(*T)) byte {
-	if len(list) == 0 {
-		return 0
+type packer struct {
+	plain []byte
+	bitWriter
+	load
+	cursor
+
+	said   []byte                 // the short texts so far
+	places [1 << placeBits]uint16 // see [packer.findRepeat]
+}
+
+func (p *packer) number(n uint64) { p.plain = binary.AppendUvarint(p.plain, n) }
+func (p *packer) fixed(b ...byte) { p.plain = append(p.plain, b...) }
+
+// random writes bytes that no code would shorten.
+func (p *packer) random(b []byte) {
+	if p.flag(len(b) > 0) {
+		p.number(uint64(len(b)))
+		p.fixed(b...)
 	}
-	p.number(uint64(len(list)))
+}
+
+func packStep[N ~uint64 | ~int64](p *packer, last *N, n N) {
+	p.number(zigzag(int64(n - *last)))
+	*last = n
+}
+
+// nearHeight writes one that is probably about the batch's.
+func (p *packer) nearHeight(height uint64) { p.small(zigzag(int64(height-p.height)), 0) }
+
+// packList writes records that each count for at least so many bytes.
+func packList[T any](p *packer, list []T, least int, pack func(*T)) {
+	p.count(len(list), least)
 	for i := range list {
 		pack(&list[i])
 	}
-	return flag
+}
+
+func (p *packer) count(records, least int) {
+	p.small(uint64(records), 0)
+	p.records += records * least
 }
 
 // pack appends the batch to data.
 func (b *Batch) pack(data []byte) []byte {
-	p := &packer{data}
-	p.fixed(Version)
-	p.number(uint64(b.From))
-	p.number(b.Height)
-	at := len(p.data)
-	p.fixed(0)
-
-	var commit, reveal, excuse HearingID
-	share := b.Height
-	flags := p.requests(b.Requests)
-	flags |= packList(p, hasHealth, b.Health, func(r *Health) {
+	p := &packer{cursor: cursor{height: b.Height}}
+	p.flag(b.Hello)
+	p.requests(b.Requests)
+	packList(p, b.Health, leastRecord, func(r *Health) {
 		p.fixed(byte(r.Trouble))
 		p.number(uint64(min(max(r.Backlog.Milliseconds(), 0), math.MaxInt32)))
 		p.number(uint64(r.Slots))
 		p.number(uint64(r.Pace))
 	})
-	flags |= packList(p, hasCommits, b.Commits, func(r *Commit) {
-		packStep(p, &commit, r.Hearing)
-		var start [leastHidden]byte
-		copy(start[:], r.Hidden)
-		p.fixed(start[:]...)
+	p.commits(b.Commits)
+	p.reveals(b.Reveals)
+	packList(p, b.Excuses, leastRecord, func(r *Excuse) {
+		packStep(p, &p.hearing, r.Hearing)
+		p.fixed(byte(r.Trouble))
+		p.gaps(r.Gaps)
+		p.addresses(r.Articles)
 	})
-	packRemarks(p, b.Commits, func(r Commit) bool { return len(r.Hidden) != leastHidden || len(r.Articles) > 0 || r.Hint != nil }, func(r *Commit) {
-		p.number(uint64(len(r.Hidden)))
-		p.fixed(r.Hidden[min(len(r.Hidden), leastHidden):]...)
-		p.bytes(r.Articles)
-		p.flag(r.Hint != nil)
-		if r.Hint != nil {
+	for _, shares := range [...][]Share{b.Shares, b.Seals} {
+		packList(p, shares, leastRecord, func(r *Share) {
+			p.nearHeight(r.Height)
+			p.random(r.Signature)
+		})
+	}
+	packList(p, b.Nonces, len(Nonce{}), func(r *Nonce) { p.fixed(r[:]...) })
+	packList(p, b.Challenges, len(Digest{}), func(r *Digest) { p.fixed(r[:]...) })
+	packList(p, b.Looks, len(QuestionID{}), func(r *QuestionID) { p.fixed(r[:]...) })
+	packList(p, b.Spent, leastRecord, func(r *Spent) {
+		p.text(r.App)
+		p.number(uint64(r.Since))
+		p.number(r.Tokens.Input)
+		p.number(r.Tokens.Output)
+	})
+	return p.appendTo(data, b.From)
+}
+
+func (p *packer) appendTo(data []byte, from Validator) []byte {
+	start := len(data)
+	data = append(data, Version)
+	for _, n := range [...]uint64{uint64(from), p.height, uint64(len(p.plain))} {
+		data = binary.AppendUvarint(data, n)
+	}
+	p.write(0, (8-p.held)%8)
+	data = append(append(data, p.plain...), p.full...)
+	return append(data, make([]byte, max(p.needs()-(len(data)-start), 0))...)
+}
+
+// packByHearing writes the count of some records and their hearings, and returns them in that order. Those of one hearing keep theirs.
+func packByHearing[T any](p *packer, list []T, least int, hearing func(T) HearingID) []T {
+	if p.count(len(list), least); len(list) == 0 {
+		return nil
+	}
+	list = slices.Clone(list)
+	slices.SortStableFunc(list, func(a, b T) int { return cmp.Compare(hearing(a), hearing(b)) })
+	packStep(p, &p.hearing, hearing(list[0]))
+	steps := make([]uint64, len(list)-1)
+	for i := range steps {
+		steps[i] = uint64(hearing(list[i+1]) - hearing(list[i]))
+	}
+	p.column(steps)
+	return list
+}
+
+// column writes numbers of about the same size.
+func (p *packer) column(numbers []uint64) {
+	if len(numbers) == 0 {
+		return
+	}
+	expected := bestFit(numbers)
+	p.write(uint64(expected), expectedBits)
+	for _, n := range numbers {
+		p.small(n, expected)
+	}
+}
+
+// packAlike writes one field of some records, as their median and how far each is from that.
+func packAlike[T any](p *packer, list []T, field func(*T) uint16) {
+	numbers := make([]uint64, len(list))
+	for i := range list {
+		numbers[i] = uint64(field(&list[i]))
+	}
+	median := slices.Sorted(slices.Values(numbers))[len(list)/2]
+	for i, n := range numbers {
+		numbers[i] = zigzag(int64(n - median))
+	}
+	p.number(median)
+	p.column(numbers)
+}
+
+func (p *packer) commits(list []Commit) {
+	for _, r := range packByHearing(p, list, leastHidden, func(r Commit) HearingID { return r.Hearing }) {
+		if !p.flag(len(r.Hidden) != leastHidden || len(r.Articles) > 0 || r.Hint != nil) {
+			p.fixed(r.Hidden...)
+			continue
+		}
+		if beyond := len(r.Hidden) - leastHidden; p.flag(beyond >= 0 && beyond%hiddenStep == 0) {
+			p.small(uint64(beyond/hiddenStep), 0)
+			p.fixed(r.Hidden...)
+		} else {
+			p.random(r.Hidden) // No salt opens it.
+		}
+		p.random(r.Articles)
+		if p.flag(r.Hint != nil) {
 			p.flag(r.Hint.Pays)
 			p.bytes(r.Hint.Text)
 		}
-	})
-	flags |= packList(p, hasReveals, b.Reveals, func(r *Reveal) {
-		packStep(p, &reveal, r.Hearing)
-		p.fixed(r.Salt[:]...)
-		p.fixed(roughly(r.Tokens.Input), roughly(r.Tokens.Output))
-		p.number(uint64(r.Read))
-	})
-	var readAt int64
-	packRemarks(p, b.Reveals, func(r Reveal) bool { return r.Explanation != nil }, func(r *Reveal) { p.explanation(r.Explanation, &readAt) })
-	flags |= packList(p, hasExcuses, b.Excuses, func(r *Excuse) {
-		packStep(p, &excuse, r.Hearing)
-		p.fixed(byte(r.Trouble))
-		p.gaps(r.Gaps)
-		p.texts(r.Articles)
-	})
-	packShare := func(r *Share) {
-		packStep(p, &share, r.Height)
-		p.bytes(r.Signature)
 	}
-	flags |= packList(p, hasShares, b.Shares, packShare)
-	flags |= p.nonces(&b.Records)
-	packList(p, 0, b.Spent, func(r *Spent) {
-		p.text(r.App)
-		p.number(uint64(r.Since))
-		p.tokens(r.Tokens)
-	})
-	if len(b.Spent) == 0 && len(b.Seals) > 0 {
-		p.number(0)
-	}
-	packList(p, 0, b.Seals, packShare)
-	if b.Hello {
-		flags |= isHello
-	}
-	p.data[at] = flags
-	return p.data
 }
 
-// nonces returns their flag, which challenges and looks share: it stands for all three lists.
-func (p *packer) nonces(r *Records) byte {
-	if len(r.Nonces)+len(r.Challenges)+len(r.Looks) == 0 {
-		return 0
-	}
-	packEvenEmpty(p, r.Nonces, func(r *Nonce) { p.fixed(r[:]...) })
-	packEvenEmpty(p, r.Challenges, func(r *Digest) { p.fixed(r[:]...) })
-	packEvenEmpty(p, r.Looks, func(r *QuestionID) { p.fixed(r[:]...) })
-	return hasNonces
-}
-
-func packEvenEmpty[T any](p *packer, list []T, pack func(*T)) {
+func (p *packer) reveals(list []Reveal) {
+	list = packByHearing(p, list, len(Salt{}), func(r Reveal) HearingID { return r.Hearing })
 	if len(list) == 0 {
-		p.number(0)
+		return
 	}
-	packList(p, 0, list, pack)
-}
-
-func (p *packer) texts(texts []string) {
-	p.number(uint64(len(texts)))
-	for _, text := range texts {
-		p.text(text)
-	}
-}
-
-func (p *packer) flag(set bool) {
-	if set {
-		p.fixed(1)
-	} else {
-		p.fixed(0)
-	}
-}
-
-// packRemarks follows a list that is not empty. It gives the way to each record that says more, and what that is, and then 0.
-func packRemarks[T any](p *packer, list []T, saysMore func(T) bool, pack func(*T)) {
-	last := -1
-	for i := range list {
-		if saysMore(list[i]) {
-			p.number(uint64(i - last))
-			pack(&list[i])
-			last = i
+	packAlike(p, list, func(r *Reveal) uint16 { return uint16(r.Read) })
+	packAlike(p, list, func(r *Reveal) uint16 { return uint16(roughly(r.Tokens.Input)) })
+	packAlike(p, list, func(r *Reveal) uint16 { return uint16(roughly(r.Tokens.Output)) })
+	for _, r := range list {
+		p.fixed(r.Salt[:]...)
+		if p.flag(r.Explanation != nil) {
+			p.explanation(r.Explanation)
 		}
 	}
-	if len(list) > 0 {
-		p.number(0)
-	}
 }
 
-func (p *packer) explanation(e *Explanation, readAt *int64) {
+func (p *packer) explanation(e *Explanation) {
+	p.records += leastRecord
 	p.bytes(e.Wording)
-	p.number(uint64(len(e.Evidence)))
-	for _, evidence := range e.Evidence {
-		p.fixed(evidence.Source)
-		p.text(evidence.Address)
-		packStep(p, readAt, evidence.ReadAt)
-		p.text(evidence.Passage)
-		p.flag(evidence.Cut)
-	}
+	packList(p, e.Evidence, leastRecord, func(e *Evidence) {
+		p.small(uint64(e.Source), 1)
+		p.text(e.Address)
+		packStep(p, &p.unix, e.ReadAt)
+		p.text(e.Passage)
+		p.flag(e.Cut)
+	})
 	p.gaps(e.Gaps)
+}
+
+func (p *packer) addresses(list []string) {
+	packList(p, list, leastAddress, func(address *string) { p.text(*address) })
 }

@@ -2,125 +2,110 @@ package record
 
 import "crypto/ed25519"
 
-// These are added to the kind of a request that a node has signed, and of one whose [Request.Came] follows.
-const byNode, withCame Kind = 0x40, 0x20
-
-func (r *Request) packedKind() Kind {
-	if r.ByNode {
-		return r.Kind | byNode
-	}
-	return r.Kind
-}
-
-func (p *packer) requestHead(kind Kind, came uint64) {
-	if came == 0 {
-		p.fixed(byte(kind))
-		return
-	}
-	p.fixed(byte(kind | withCame))
-	p.number(came)
-}
-
-func (u *unpacker) requestHead() (kind Kind, came uint64) {
-	if kind = Kind(u.byte()); kind&withCame != 0 {
-		came = u.number()
-		u.require(came != 0)
-	}
-	return kind &^ withCame, came
-}
-
-// requests returns their flag, unless there are none. bundle.go says how those that share a signature are written.
-func (p *packer) requests(requests []Request) byte {
+// requests writes each with its signature. Asks that share one give the number of their bundle within the
+// batch, and only the first of them what they share. Each bundle's tree follows the requests: see bundle.go.
+func (p *packer) requests(requests []Request) {
 	var bundles []*Bundle
 	var places []map[Digest]int // of each bundle's requests
-	numbers, place := map[signedBundle]int{}, -1
-	flag := packList(p, hasRequests, requests, func(r *Request) {
+	numbers, place, before := map[signedBundle]int{}, -1, new(Request)
+	packList(p, requests, leastRequest, func(r *Request) {
 		place++
-		if r.Bundle == nil || r.Kind != Ask || len(r.App) > MaxName || len(r.Signature) != ed25519.SignatureSize {
-			p.requestHead(r.packedKind(), r.Came)
-			p.text(r.App)
-			p.contents(r)
-			p.signature(r)
-			return
+		isSigned := false
+		if p.flag(r.Bundle != nil && r.Kind == Ask && !r.ByNode && len(r.App) <= MaxName && len(r.Signature) == ed25519.SignatureSize) {
+			shared := signedBundle{r.Bundle, r.App, r.Until, r.Signer, [ed25519.SignatureSize]byte(r.Signature)}
+			if _, isSigned = numbers[shared]; !isSigned {
+				numbers[shared] = len(bundles)
+				bundles, places = append(bundles, r.Bundle), append(places, map[Digest]int{})
+			}
+			places[numbers[shared]][r.Digest()] = place
+			p.small(uint64(numbers[shared]), 0)
+		} else {
+			p.small(uint64(r.Kind-Ask), 0)
+			p.flag(r.ByNode)
 		}
-		shared, start := signedBundle{r.Bundle, r.App, r.Until, r.Signer, [ed25519.SignatureSize]byte(r.Signature)}, len(p.data)
-		number, isKnown := numbers[shared]
-		if !isKnown {
-			number, numbers[shared] = len(bundles), len(bundles)
-			bundles, places = append(bundles, r.Bundle), append(places, map[Digest]int{})
-		}
-		places[number][r.Digest()] = place
-		p.requestHead(inBundle, r.Came)
-		p.number(uint64(number))
-		if !isKnown {
-			p.text(r.App)
-			p.signature(r)
+		if !isSigned {
+			p.signature(r, before)
 		}
 		p.contents(r)
-		p.fixed(make([]byte, max(leastRequest-(len(p.data)-start), 0))...)
+		before = r
 	})
 	for i, b := range bundles {
 		p.tree(b.root, places[i])
 	}
-	return flag
+}
+
+// signature leaves out a signer who is that of the request before.
+func (p *packer) signature(r, before *Request) {
+	if p.flag(r.App != before.App || r.Signer != before.Signer || len(r.App) > MaxName) {
+		p.text(r.App)
+		p.fixed(r.Signer[:]...)
+	}
+	if p.flag(r.Until != 0) {
+		packStep(p, &p.unix, r.Until)
+	}
+	if r.Kind == Appeal {
+		p.small(r.Overturns, 0)
+	}
+	if p.flag(len(r.Signature) == ed25519.SignatureSize) {
+		p.fixed(r.Signature...)
+	}
 }
 
 func (p *packer) contents(r *Request) {
+	if p.flag(r.Came != 0) {
+		p.nearHeight(r.Came)
+	}
 	p.text(r.Key)
 	p.text(r.Subject)
 	p.bytes(r.Body)
 	p.bytes(r.Metadata)
-	p.texts(r.Links)
-	p.bytes(r.Text)
+	p.addresses(r.Links)
+	p.random(r.Text)
 }
 
-func (p *packer) signature(r *Request) {
-	p.number(uint64(r.Until))
-	if r.Kind == Appeal {
-		p.number(r.Overturns)
-	}
-	p.fixed(r.Signer[:]...)
-	p.bytes(r.Signature)
-}
-
-func (u *unpacker) requests(present bool) []Request {
+func (u *unpacker) requests() []Request {
 	var firsts []*Request // of each bundle
-	requests := unpackList(u, present, leastRequest, func(r *Request) {
-		start := len(u.rest)
-		kind, came := u.requestHead()
-		if kind != inBundle {
-			r.Kind, r.ByNode, r.Came, r.App = kind&^byNode, kind&byNode != 0, came, u.text()
-			u.contents(r)
-			u.signature(r)
-			return
-		}
-		if number := u.number(); number < uint64(len(firsts)) {
+	before := new(Request)
+	requests := unpackList(u, leastRequest, func(r *Request) {
+		if !u.flag() {
+			r.Kind, r.ByNode = Ask+Kind(u.small(0)), u.flag()
+			u.signature(r, before)
+		} else if number := u.small(0); number < uint64(len(firsts)) {
 			*r = *firsts[number]
-		} else if u.require(number == uint64(len(firsts))) {
-			*r, firsts = Request{Kind: Ask, App: u.text(), Bundle: &Bundle{has: map[Digest]bool{}}}, append(firsts, r)
-			u.require(len(r.App) <= MaxName) // It is sent once, and hashed for each.
-			u.signature(r)
+		} else {
+			r.Kind, r.Bundle, firsts = Ask, new(Bundle), append(firsts, r)
+			u.signature(r, before)
+			u.require(number == uint64(len(firsts)-1) && len(r.App) <= MaxName) // The name is sent once, and hashed for each.
 		}
-		r.Came = came
 		u.contents(r)
-		u.take(uint64(max(leastRequest-(start-len(u.rest)), 0)))
+		before = r
 	})
 	for _, first := range firsts {
-		first.Bundle.root = u.tree(first.Bundle, requests, 0)
+		u.bundle(first.Bundle, requests)
 	}
 	return requests
 }
 
-func (u *unpacker) contents(r *Request) {
-	r.Key, r.Subject, r.Body, r.Metadata, r.Links, r.Text = u.text(), u.text(), u.bytes(), u.bytes(), u.addresses(), u.bytes()
+func (u *unpacker) signature(r, before *Request) {
+	if r.App, r.Signer = before.App, before.Signer; u.flag() {
+		r.App = u.text()
+		u.fixed(r.Signer[:])
+	} else {
+		u.require(len(r.App) <= MaxName)
+	}
+	if u.flag() {
+		r.Until = unpackStep(u, &u.unix)
+	}
+	if r.Kind == Appeal {
+		r.Overturns = u.small(0)
+	}
+	u.require(u.flag())
+	r.Signature = append([]byte(nil), u.take(ed25519.SignatureSize)...)
 }
 
-func (u *unpacker) signature(r *Request) {
-	r.Until = int64(u.number())
-	if r.Kind == Appeal {
-		r.Overturns = u.number()
+func (u *unpacker) contents(r *Request) {
+	if r.Came = 0; u.flag() {
+		r.Came = u.nearHeight()
 	}
-	u.fixed(r.Signer[:])
-	r.Signature = u.bytes()
-	u.require(len(r.Signature) == ed25519.SignatureSize)
+	r.Key, r.Subject, r.Body, r.Metadata, r.Links, r.Text = u.text(), u.text(), u.bytes(), u.bytes(), u.addresses(), u.random()
 }

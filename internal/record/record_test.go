@@ -120,7 +120,7 @@ func FuzzOpen(f *testing.F) {
 	f.Add(fullBatch().pack(nil))
 	f.Add(usualBatch().pack(nil))
 	f.Add(new(Batch).pack(nil))
-	f.Add([]byte{1, 0, hasRequests, 0xff, 0xff, 0xff, 0xff, 0x07}) // two billion requests, it says
+	f.Add(withList(ofRequests, func(p *packer) { p.count(2e9, 0) })) // two billion requests, it says
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if _, err := Open(body, network, keys); err == nil {
 			t.Fatal("bytes that nobody signed opened")

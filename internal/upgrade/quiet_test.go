@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"crypto/ed25519"
+	"os"
 	"strings"
 	"testing"
 
@@ -13,17 +14,17 @@ import (
 
 // Its sender may have been told of its refusal, though no share of a seal has reached the log.
 func TestARequestAfterTheLastSealCounts(t *testing.T) {
-	public, key, _ := ed25519.GenerateKey(nil)
+	public := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)).Public().(ed25519.PublicKey)
 	only := new(epoch.Epoch)
 	only.Validators = []epoch.Validator{{Key: public}}
-	cancel := record.Request{Kind: record.Cancel, App: "acme", Key: "k", Subject: "p", Body: []byte("{}"), Until: 1}
-	cancel.Sign(record.Network{}, key)
-	var batch record.Batch
-	batch.Requests = []record.Request{cancel}
+	cancel, err := os.ReadFile("legacy/testdata/cancel-entry-6.bin") // Format 5 packed it alike.
+	if err != nil {
+		t.Fatal(err)
+	}
 
 	old := &source{Checkpoint: new(legacy.Checkpoint), format: legacy.Format5, epoch: only, link: record.Link{Height: 14}}
 	after := aftermath{source: old, signers: map[uint64]validators{14: {0: true}}, carriers: validators{}}
-	after.read(order.Block{Height: 20, Entries: [][]byte{batch.Sign(record.Network{}, key)}})
+	after.read(order.Block{Height: 20, Entries: [][]byte{cancel}})
 	if len(old.untaken) != 1 || !strings.Contains(after.unstored(), "block 20") {
 		t.Errorf("it notes %v, and says %q", old.untaken, after.unstored())
 	}

@@ -13,7 +13,7 @@ const (
 	signerBytes                = 4
 )
 
-var batchVersions = map[int]byte{Format1: 2, Format4: 3}
+var batchVersions = map[int]byte{Format1: 2, Format4: 3, Format5: 4, Format6: 4}
 
 // A batch's flags say which lists it has. They come in this order.
 const (
@@ -23,6 +23,7 @@ const (
 	hasReveals
 	hasExcuses
 	hasShares
+	hasNonces
 )
 
 // An Entry is what an upgrade needs of one on the log.
@@ -33,42 +34,24 @@ type Entry struct {
 	Reads    bool // it asks for a proof of how things stand
 }
 
-// ReadEntry returns the zero Entry for a false one. Formats 5 and 6 pack them as today's does. If that
-// ceased to be so, no share would be found, and every upgrade from them would be refused.
+// ReadEntry returns the zero Entry for a false one.
 func ReadEntry(format int, entry []byte, network record.Network, keys []ed25519.PublicKey) (e Entry) {
-	if format < Format5 {
-		return readEntry(format, entry, network, keys)
-	}
-	if batch, err := record.Open(entry, network, keys); err == nil {
-		e.From, e.Requests, e.Reads = batch.From, batch.Requests, len(batch.Challenges)+len(batch.Looks) > 0
-		for _, share := range batch.Shares {
-			e.Heights = append(e.Heights, share.Height)
-		}
-	}
-	return e
-}
-
-func readEntry(format int, entry []byte, network record.Network, keys []ed25519.PublicKey) (e Entry) {
 	u := &unpacker{rest: entry}
-	var added int // to each report of health, commitment and reveal
-	if format == Format4 {
-		added = 1
-	}
 	u.take(ed25519.SignatureSize)
 	version, sender, height, flags := u.byte(), u.number(), u.number(), u.byte()
-	u.list(flags&hasRequests != 0, func() { e.Requests = append(e.Requests, u.request(format)) })
-	u.list(flags&hasHealth != 0, func() { u.byte(); u.skipNumbers(1 + added) })
-	u.list(flags&hasCommits != 0, func() { u.step(); u.take(commitmentBytes); u.skipTexts(1 + added) })
-	u.list(flags&hasReveals != 0, func() { u.step(); u.take(saltBytes); u.skipNumbers(2 + added) })
-	for flags&hasReveals != 0 && u.number() > 0 {
-		u.skipRemark()
+	if format < Format5 {
+		e = u.votes(format, flags)
+	} else {
+		e = u.votes5(flags)
 	}
-	u.list(flags&hasExcuses != 0, func() { u.step(); u.byte() })
 	u.list(flags&hasShares != 0, func() {
 		height += uint64(u.step())
 		e.Heights = append(e.Heights, height)
 		u.skipTexts(1)
 	})
+	if format >= Format5 {
+		e.Reads = u.reads(flags)
+	}
 	batch := record.Batch{From: record.Validator(sender)}
 	if u.failed || version != batchVersions[format] || !batch.Signing(entry, network, keys).Genuine() {
 		return Entry{}
@@ -77,20 +60,46 @@ func readEntry(format int, entry []byte, network record.Network, keys []ed25519.
 	return e
 }
 
+// votes reads the requests, and passes over all else that comes before the shares.
+func (u *unpacker) votes(format int, flags byte) (e Entry) {
+	var added int // to each report of health, commitment and reveal
+	if format == Format4 {
+		added = 1
+	}
+	u.list(flags&hasRequests != 0, func() { e.Requests = append(e.Requests, u.request(format)) })
+	u.list(flags&hasHealth != 0, func() { u.byte(); u.skipNumbers(1 + added) })
+	u.list(flags&hasCommits != 0, func() { u.step(); u.take(commitmentBytes); u.skipTexts(1 + added) })
+	u.list(flags&hasReveals != 0, func() { u.step(); u.take(saltBytes); u.skipNumbers(2 + added) })
+	for flags&hasReveals != 0 && u.number() > 0 {
+		u.skipRemark()
+	}
+	u.list(flags&hasExcuses != 0, func() { u.step(); u.byte() })
+	return e
+}
+
 func (u *unpacker) request(format int) (r record.Request) {
 	r.Kind = record.Kind(u.byte())
-	r.App, r.Key, r.Subject, r.Body, r.Metadata = string(u.text()), string(u.text()), string(u.text()), u.text(), u.text()
+	r.App = string(u.text())
+	u.contents(&r)
+	u.signature(&r, format)
+	return r
+}
+
+func (u *unpacker) contents(r *record.Request) {
+	r.Key, r.Subject, r.Body, r.Metadata, r.Links = string(u.text()), string(u.text()), u.text(), u.text(), nil
 	u.list(true, func() { r.Links = append(r.Links, string(u.text())) })
 	r.Text = u.text()
-	if format == Format4 {
+}
+
+func (u *unpacker) signature(r *record.Request, format int) {
+	if format >= Format4 {
 		r.Until = int64(u.number())
 	}
-	if format == Format4 && r.Kind == record.Appeal {
+	if format >= Format4 && r.Kind == record.Appeal {
 		r.Overturns = u.number()
 	}
 	copy(r.Signer[:], u.take(signerBytes))
 	r.Signature = u.text()
-	return r
 }
 
 // text is nil if it is empty, since a request that may have no text is checked for that.
@@ -100,9 +109,13 @@ func (u *unpacker) text() []byte { return append([]byte(nil), u.take(u.number())
 func (u *unpacker) skipRemark() {
 	u.take(u.number() >> 1)
 	if u.byte() != 0 {
-		u.skipTexts(1)
-		u.list(true, func() { u.byte(); u.skipTexts(1); u.step(); u.skipTexts(1); u.byte() })
+		u.skipExplanation()
 	}
+}
+
+func (u *unpacker) skipExplanation() {
+	u.skipTexts(1)
+	u.list(true, func() { u.byte(); u.skipTexts(1); u.step(); u.skipTexts(1); u.byte() })
 }
 
 // An unpacker gives zeros once it has failed.
