@@ -76,54 +76,58 @@ const (
 
 // A bitReader reads zeros past its end.
 type bitReader struct {
-	data  []byte
-	taken int // bits
+	data  []byte // with eight zeros after the last byte, so that any place can be read in one load
+	size  uint   // in bits, without those
+	taken uint
+}
+
+// start copies the bytes to read.
+func (r *bitReader) start(data []byte) {
+	r.data, r.size, r.taken = append(append(r.data[:0], data...), make([]byte, 8)...), 8*uint(len(data)), 0
 }
 
 // peek returns at least the next [widest] bits.
 func (r *bitReader) peek() uint64 {
-	if at := r.taken / 8; at+8 <= len(r.data) {
-		return binary.LittleEndian.Uint64(r.data[at:]) >> (r.taken % 8)
-	}
-	return r.peekNearEnd()
+	at := min(r.taken, r.size)
+	return binary.LittleEndian.Uint64(r.data[at/8:]) >> (at % 8)
 }
 
-func (r *bitReader) peekNearEnd() uint64 {
-	var last [8]byte
-	copy(last[:], r.data[min(r.taken/8, len(r.data)):])
-	return binary.LittleEndian.Uint64(last[:]) >> (r.taken % 8)
-}
-
-func (r *bitReader) read(width int) uint64 {
-	if width > widest {
-		return r.read(widest) | r.read(width-widest)<<widest
-	}
-	n := r.peek() & (1<<width - 1)
+// read takes at most the [widest].
+func (r *bitReader) read(width uint) uint64 {
+	n := r.peek() & (1<<(width%64) - 1)
 	r.taken += width
 	return n
 }
 
 func (r *bitReader) flag() bool { return r.read(1) != 0 }
 
-func (r *bitReader) small(expected int) uint64 {
-	more := bits.TrailingZeros64(r.peek())
-	if more < widest {
-		r.taken += more + 1
-	} else {
-		for more = 0; !r.flag() && more <= 64; more++ {
-		}
+func (r *bitReader) small(expected uint) uint64 {
+	next := r.peek()
+	more := uint(bits.TrailingZeros64(next))
+	top := min(more, 1)
+	width := expected + more - top
+	if more+1+width > widest {
+		return r.large(expected)
 	}
-	if more == 0 {
-		return r.read(expected)
-	} else if expected+more > 64 {
-		r.overrun()
-		return 0
-	}
-	return 1<<(expected+more-1) | r.read(expected+more-1)
+	r.taken += more + 1 + width
+	return next>>((more+1)%64)&(1<<(width%64)-1) | uint64(top)<<(width%64)
 }
 
-func (r *bitReader) overrun()        { r.taken = 8*len(r.data) + 1 }
-func (r *bitReader) isOverrun() bool { return r.taken > 8*len(r.data) }
+// large is [bitReader.small] for a number whose code is too long to be read at once.
+func (r *bitReader) large(expected uint) uint64 {
+	width := expected
+	for !r.flag() {
+		if width++; width > 64 {
+			r.overrun()
+			return 0
+		}
+	}
+	width--
+	return 1<<width | r.read(width/2) | r.read(width-width/2)<<(width/2)
+}
+
+func (r *bitReader) overrun()        { r.taken = r.size + 1 }
+func (r *bitReader) isOverrun() bool { return r.taken > r.size }
 
 // zigzag numbers 0, -1, 1, -2 and so on from 0.
 func zigzag(n int64) uint64   { return uint64(n<<1) ^ uint64(n>>63) }

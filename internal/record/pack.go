@@ -193,11 +193,13 @@ func (p *packer) reveals(list []Reveal) {
 	if len(list) == 0 {
 		return
 	}
+	for _, r := range list {
+		p.fixed(r.Salt[:]...)
+	}
 	packAlike(p, list, func(r *Reveal) uint16 { return uint16(r.Read) })
 	packAlike(p, list, func(r *Reveal) uint16 { return uint16(roughly(r.Tokens.Input)) })
 	packAlike(p, list, func(r *Reveal) uint16 { return uint16(roughly(r.Tokens.Output)) })
 	for _, r := range list {
-		p.fixed(r.Salt[:]...)
 		if p.flag(r.Explanation != nil) {
 			p.explanation(r.Explanation)
 		}

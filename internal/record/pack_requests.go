@@ -107,5 +107,13 @@ func (u *unpacker) contents(r *Request) {
 	if r.Came = 0; u.flag() {
 		r.Came = u.nearHeight()
 	}
-	r.Key, r.Subject, r.Body, r.Metadata, r.Links, r.Text = u.text(), u.text(), u.bytes(), u.bytes(), u.addresses(), u.random()
+	texts := [...][]byte{u.lendText(), u.lendText(), u.lendText(), u.lendText()}
+	if len(texts[2]) <= longestCoded {
+		together(texts[:]...)
+	} else { // Whatever keeps a name must not keep a whole book of policies.
+		together(texts[:2]...)
+		together(texts[2:]...)
+	}
+	r.Key, r.Subject, r.Body, r.Metadata = asString(texts[0]), asString(texts[1]), texts[2], texts[3]
+	r.Links, r.Text = u.addresses(), u.random()
 }

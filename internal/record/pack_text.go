@@ -3,6 +3,8 @@ package record
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
+	"unsafe"
 )
 
 // Passages, wordings, names and arguments are a quarter of the log, and each is too short for a general compressor. So a text is
@@ -122,13 +124,31 @@ const placeBits = 10
 func (u *unpacker) text() string  { return string(u.lendText()) }
 func (u *unpacker) bytes() []byte { return append([]byte(nil), u.lendText()...) }
 
+// together copies some lent texts into one allocation, and puts the copies in their places. They are then one thing to the collector, and come into a cache at once.
+func together(texts ...[]byte) {
+	size := 0
+	for _, text := range texts {
+		size += len(text)
+	}
+	room := make([]byte, 0, size)
+	for i, text := range texts {
+		if len(text) > 0 {
+			room = append(room[len(room):], text...)
+			texts[i] = slices.Clip(room)
+		}
+	}
+}
+
+// asString takes over bytes that nothing else refers to.
+func asString(own []byte) string { return unsafe.String(unsafe.SliceData(own), len(own)) }
+
 // lendText returns bytes that the caller must copy.
 func (u *unpacker) lendText() []byte {
 	if !u.flag() {
 		return nil
 	}
-	size := int(min(u.small(usualTextBits), uint64(mostCharacters*u.size))) + 1
-	if u.characters += size; !u.require(u.needs() <= u.size) {
+	size := int(min(u.small(usualTextBits), uint64(mostCharacters*u.total))) + 1
+	if u.characters += size; !u.require(u.needs() <= u.total) {
 		return nil
 	} else if size > longestCoded {
 		return u.take(size)
@@ -144,31 +164,40 @@ func (u *unpacker) lendText() []byte {
 
 // decode adds to what has been said, until that has so many characters.
 func (u *unpacker) decode(end int) {
-	said := u.said
-	for len(said) < end {
-		next, left := u.peek(), widest
-		c := codeAtStartOf[next%(1<<longestCode)]
-		for ; c.symbol > backReference && left >= longestCode && len(said) < end; c = codeAtStartOf[next%(1<<longestCode)] {
-			said, next, left = append(said, c.symbol), next>>(c.length%64), left-int(c.length)
-		}
-		if u.taken += widest - left; left < widest {
+	at := len(u.said)
+	u.said = slices.Grow(u.said, end-at)[:end]
+	for at = u.decodePlain(at); at < end; at = u.decodePlain(at) {
+		c := codeAtStartOf[u.peek()%(1<<longestCode)]
+		if u.taken += uint(c.length); c.symbol == escape {
+			u.said[at], at = byte(u.read(8)), at+1
 			continue
 		}
-		if u.taken += int(c.length); c.symbol == escape {
-			said = append(said, byte(u.read(8)))
-			continue
+		length, distance := shortestRepeat+int(u.read(repeatBits)), 1+int(u.read(uint(distanceBits(max(at, 1)))))
+		if !u.require(at+length <= end && distance <= at) {
+			return
 		}
-		length := shortestRepeat + int(u.read(repeatBits))
-		if !u.require(len(said) > 0 && len(said)+length <= end) {
-			break
+		to, from := u.said[at:at+length], u.said[at-distance:][:length]
+		for i := range to { // A stretch may overlap its own copy.
+			to[i] = from[i]
 		}
-		distance := 1 + int(u.read(distanceBits(len(said))))
-		if !u.require(distance <= len(said)) {
-			break
-		}
-		for range length { // A stretch may overlap its own copy.
-			said = append(said, said[len(said)-distance])
-		}
+		at += length
 	}
-	u.said = said
+}
+
+// decodePlain fills in what has been said from some place on, up to the first symbol that is no character. It returns how far it has come.
+func (u *unpacker) decodePlain(at int) int {
+	said := u.said
+	for at < len(said) {
+		next, taken := u.peek(), uint(0)
+		for last := min(at+widest/longestCode, len(said)); at < last; at++ {
+			c := &codeAtStartOf[next>>(taken%64)%(1<<longestCode)]
+			if c.symbol <= backReference {
+				u.taken += taken
+				return at
+			}
+			said[at], taken = c.symbol, taken+uint(c.length)
+		}
+		u.taken += taken
+	}
+	return at
 }

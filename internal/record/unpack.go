@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 	"time"
 )
@@ -16,8 +17,9 @@ type unpacker struct {
 	load
 	cursor
 
-	size int    // of the whole batch
-	said []byte // the short texts so far
+	total   int      // bytes of the batch
+	said    []byte   // the short texts so far
+	numbers []uint64 // the latest column
 }
 
 func (u *unpacker) failed() bool { return u.isOverrun() }
@@ -67,17 +69,21 @@ func unpackStep[N ~uint64 | ~int64](u *unpacker, last *N) N {
 
 func (u *unpacker) nearHeight() uint64 { return u.height + uint64(unzigzag(u.small(0))) }
 
-// makeList reads the length of a list of records that each count for at least so many bytes. One that the batch cannot bear out allocates nothing.
-func makeList[T any](u *unpacker, least int) []T {
-	n := int(min(u.small(0), uint64(u.size)))
-	if u.records += n * least; n == 0 || !u.require(u.needs() <= u.size) {
-		return nil
+// count reads the length of a list of records that each count for at least so many bytes. It is 0 if the batch cannot bear it out.
+func (u *unpacker) count(least int) int {
+	n := int(min(u.small(0), uint64(u.total)))
+	if u.records += n * least; !u.require(u.needs() <= u.total) {
+		return 0
 	}
-	return make([]T, n)
+	return n
 }
 
 func unpackList[T any](u *unpacker, least int, unpack func(*T)) []T {
-	list := makeList[T](u, least)
+	n := u.count(least)
+	if n == 0 {
+		return nil
+	}
+	list := make([]T, n)
 	for i := 0; i < len(list) && !u.failed(); i++ {
 		unpack(&list[i])
 	}
@@ -90,16 +96,17 @@ var unpackers = sync.Pool{New: func() any { return new(unpacker) }}
 func unpack(data []byte) *Batch {
 	u := unpackers.Get().(*unpacker)
 	defer func() {
-		*u = unpacker{said: u.said[:0]}
+		*u = unpacker{bitReader: bitReader{data: u.data}, said: u.said[:0], numbers: u.numbers}
 		unpackers.Put(u)
 	}()
-	u.rest, u.size = data, len(data)
+	u.rest, u.total = data, len(data)
 	version, from, height := u.byte(), u.number(), u.number()
 	plain := u.take(int(u.number()))
 	if u.failed() || version != Version || from > math.MaxUint16 {
 		return nil
 	}
-	u.rest, u.data, u.height = plain, u.rest, height
+	u.start(u.rest)
+	u.rest, u.height = plain, height
 	b := &Batch{From: Validator(from), Height: height, Hello: u.flag()}
 	b.Requests = u.requests()
 	b.Health = unpackList(u, leastRecord, func(r *Health) {
@@ -133,46 +140,60 @@ func (u *unpacker) isAtEnd() bool {
 	if u.read((8-u.taken%8)%8) != 0 || u.failed() || len(u.rest) > 0 {
 		return false
 	}
-	padding := u.data[u.taken/8:]
-	return u.size == max(u.size-len(padding), u.needs()) && len(bytes.TrimLeft(padding, "\x00")) == 0
+	padding := u.data[u.taken/8 : u.size/8]
+	return u.total == max(u.total-len(padding), u.needs()) && len(bytes.TrimLeft(padding, "\x00")) == 0
 }
 
-func unpackByHearing[T any](u *unpacker, least int, hearing func(*T) *HearingID) []T {
-	list := makeList[T](u, least)
-	if len(list) == 0 {
+// hearings reads those of a list of records. They are good until the next column is read.
+func (u *unpacker) hearings(least int) []uint64 {
+	n := u.count(least)
+	if n == 0 {
 		return nil
 	}
-	last := unpackStep(u, &u.hearing)
-	*hearing(&list[0]) = last
-	unpackColumn(u, list[1:], func(r *T, step uint64) {
-		last += HearingID(step)
-		*hearing(r) = last
-	})
-	return list
+	hearings := u.column([]uint64{uint64(unpackStep(u, &u.hearing))}, n-1)
+	for i := 1; i < n; i++ {
+		hearings[i] += hearings[i-1]
+	}
+	return hearings
 }
 
-func unpackColumn[T any](u *unpacker, list []T, set func(*T, uint64)) {
-	if len(list) == 0 {
-		return
+// column returns some numbers, and so many more that it reads.
+func (u *unpacker) column(first []uint64, more int) []uint64 {
+	u.numbers = slices.Grow(append(u.numbers[:0], first...), more)[:len(first)+more]
+	if more > 0 {
+		expected := uint(u.read(expectedBits))
+		for i := range u.numbers[len(first):] {
+			u.numbers[len(first)+i] = u.small(expected)
+		}
 	}
-	expected := int(u.read(expectedBits))
-	for i := 0; i < len(list) && !u.failed(); i++ {
-		set(&list[i], u.small(expected))
+	return u.numbers
+}
+
+func (u *unpacker) alike(n int) []uint64 {
+	median, numbers := u.number(), u.column(nil, n)
+	for i, n := range numbers {
+		numbers[i] = median + uint64(unzigzag(n))
 	}
+	return numbers
 }
 
 // commits reads a list of them. Their usual hidden votes share one allocation.
 func (u *unpacker) commits() []Commit {
-	list := unpackByHearing(u, leastHidden, func(r *Commit) *HearingID { return &r.Hearing })
-	usual := make([][leastHidden]byte, len(list))
-	for i := 0; i < len(list) && !u.failed(); i++ {
+	hearings := u.hearings(leastHidden)
+	if hearings == nil {
+		return nil
+	}
+	list, usual := make([]Commit, len(hearings)), make([][leastHidden]byte, len(hearings))
+	for i, hearing := range hearings {
 		r := &list[i]
-		if !u.flag() {
-			r.Hidden = append(usual[i][:0], u.take(leastHidden)...)
+		if r.Hearing = HearingID(hearing); !u.flag() {
+			if hidden := u.take(leastHidden); hidden != nil {
+				usual[i], r.Hidden = [leastHidden]byte(hidden), usual[i][:]
+			}
 			continue
 		}
 		if u.flag() {
-			steps := int(min(u.small(0), uint64(u.size)))
+			steps := int(min(u.small(0), uint64(u.total)))
 			r.Hidden = append(usual[i][:0], u.take(leastHidden+steps*hiddenStep)...)
 		} else {
 			r.Hidden = u.random()
@@ -185,31 +206,59 @@ func (u *unpacker) commits() []Commit {
 }
 
 func (u *unpacker) reveals() []Reveal {
-	list := unpackByHearing(u, len(Salt{}), func(r *Reveal) *HearingID { return &r.Hearing })
-	if len(list) == 0 {
+	hearings := u.hearings(len(Salt{}))
+	salts := u.take(len(hearings) * len(Salt{}))
+	if len(salts) == 0 {
 		return nil
 	}
-	median := u.number()
-	unpackColumn(u, list, func(r *Reveal, n uint64) { r.Read = Sources(median + uint64(unzigzag(n))) })
-	median = u.number()
-	unpackColumn(u, list, func(r *Reveal, n uint64) { r.Tokens.Input = roughCount(byte(median + uint64(unzigzag(n)))) })
-	median = u.number()
-	unpackColumn(u, list, func(r *Reveal, n uint64) { r.Tokens.Output = roughCount(byte(median + uint64(unzigzag(n)))) })
-	for i := 0; i < len(list) && !u.failed(); i++ {
-		if u.fixed(list[i].Salt[:]); u.flag() {
+	list := make([]Reveal, len(hearings))
+	for i, hearing := range hearings {
+		list[i].Hearing, list[i].Salt = HearingID(hearing), Salt(salts[i*len(Salt{}):])
+	}
+	for i, read := range u.alike(len(list)) {
+		list[i].Read = Sources(read)
+	}
+	for i, rough := range u.alike(len(list)) {
+		list[i].Tokens.Input = roughCount(byte(rough))
+	}
+	for i, rough := range u.alike(len(list)) {
+		list[i].Tokens.Output = roughCount(byte(rough))
+	}
+	for i := range list {
+		if u.flag() {
 			list[i].Explanation = u.explanation()
 		}
 	}
 	return list
 }
 
+// explanation takes two allocations for a usual one, since a hearing keeps it.
 func (u *unpacker) explanation() *Explanation {
+	const usualEvidence = 2
 	u.records += leastRecord
-	e := &Explanation{Wording: u.bytes()}
-	e.Evidence = unpackList(u, leastRecord, func(e *Evidence) {
-		*e = Evidence{Source: uint8(u.small(1)), Address: u.text(), ReadAt: unpackStep(u, &u.unix), Passage: u.text(), Cut: u.flag()}
-	})
-	e.Gaps = u.gaps()
+	texts := append(make([][]byte, 0, 1+2*usualEvidence), u.lendText())
+	var e *Explanation
+	switch n := u.count(leastRecord); n {
+	case 0:
+		e = new(Explanation)
+	case usualEvidence:
+		both := new(struct {
+			Explanation
+			room [usualEvidence]Evidence
+		})
+		e, both.Evidence = &both.Explanation, both.room[:]
+	default:
+		e = &Explanation{Evidence: make([]Evidence, n)}
+	}
+	for i := range e.Evidence {
+		source, address, readAt, passage, cut := u.small(1), u.lendText(), unpackStep(u, &u.unix), u.lendText(), u.flag()
+		e.Evidence[i], texts = Evidence{Source: uint8(source), ReadAt: readAt, Cut: cut}, append(texts, address, passage)
+	}
+	together(texts...)
+	for i := range e.Evidence {
+		e.Evidence[i].Address, e.Evidence[i].Passage = asString(texts[1+2*i]), asString(texts[2+2*i])
+	}
+	e.Wording, e.Gaps = texts[0], u.gaps()
 	return e
 }
 
