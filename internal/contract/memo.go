@@ -3,6 +3,7 @@ package contract
 import (
 	"hash/maphash"
 	"sync"
+	"sync/atomic"
 )
 
 // A memo remembers what a pure function of a template and a few bytes has given
@@ -83,8 +84,41 @@ var (
 	awards       = newMemo[int64](1<<13, 63)   // by all that the award reads, if it has no closure
 	steadyStates = newMemo[bool](1<<13, 256)   // whether an award of nothing leaves a state as it is, by that and the params that are read
 	origins      = newMemo[string](1<<13, 63)  // the site of an address, by its scheme and host
-	statements   = newMemo[Answer](1<<15, 63)  // by their packed bytes
+	longVotes    = newMemo[Vote](1<<12, 63)    // by their bytes
 	results      = newMemo[Answer](1<<11, 400) // by their JSON
 	wordings     = newMemo[Answer](1<<11, 400) // by their abridged JSON
 	rewordings   = newMemo[Answer](1<<13, 500) // by both
 )
+
+// A statementTable is a [memo] for statements, by their packed bytes. A statement holds those itself, so a slot
+// needs no lock and no memory of its own, and the table mostly stays in a cache.
+type statementTable [1 << 14]statementSlot
+
+type statementSlot struct {
+	hash atomic.Uint64 // probably of body
+	body atomic.Pointer[answerBody]
+}
+
+const longestStatement = 63 // that is kept
+
+var statements statementTable
+
+func (s *statementTable) slot(t *Template, stated string) (_ *statementSlot, hash uint64) {
+	hash = maphash.String(memoSeed, stated) + maphash.Comparable(memoSeed, t)
+	return &s[hash%uint64(len(s))], hash
+}
+
+func (s *statementTable) find(t *Template, stated string) (_ Answer, known bool) {
+	slot, hash := s.slot(t, stated)
+	if slot.hash.Load() != hash {
+		return Answer{}, false
+	}
+	body := slot.body.Load()
+	return Answer{body}, body != nil && body.template == t && body.stated == stated
+}
+
+func (s *statementTable) keep(a Answer) {
+	slot, hash := s.slot(a.body.template, a.body.stated)
+	slot.body.Store(a.body)
+	slot.hash.Store(hash)
+}

@@ -187,12 +187,16 @@ func (t *Template) unpackFields(u *unpacker, withText bool) Answer {
 	if u.failed {
 		return Answer{}
 	}
-	var stated []byte // With its text, the same bytes would mean another answer.
-	if !withText {
-		stated = []byte(start[:len(start)-len(u.rest)])
+	stated := start[:len(start)-len(u.rest)]
+	// With its text, the same bytes would mean another answer. A short one's JSON cannot be too long.
+	isShort := !withText && t.answersAreSmall && len(stated) <= longestStatement
+	if a, known := statements.find(t, stated); known && isShort {
+		return a
 	}
-	isShort := !withText && t.answersAreSmall && len(stated) <= statements.longest // So its JSON cannot be too long.
-	a, err := statements.recallSmall(t, stated, func() (Answer, error) { return t.checkWith(worded, !isShort) })
+	a, err := t.checkWith(worded, !isShort)
+	if err == nil && isShort {
+		statements.keep(a)
+	}
 	u.failed = err != nil
 	return a
 }

@@ -223,6 +223,17 @@ func (v Vote) pack(packed []byte) []byte {
 
 // UnpackVote is the inverse of [Template.PackVote]. It refuses any bytes that PackVote would not write, but takes a long vote however it is deflated.
 func (t *Template) UnpackVote(b []byte) (Vote, error) {
+	if len(b) <= usualVoteBytes || b[0] == deflatedMark {
+		return t.unpackVote(b)
+	}
+	// Sites differ mostly while a story breaks, and then many hearings read the same pages. They share the vote's rankings too.
+	return longVotes.recallSmall(t, b, func() (Vote, error) { return t.unpackVote(b) })
+}
+
+// usualVoteBytes is room for one statement of a few numbers.
+const usualVoteBytes = 10
+
+func (t *Template) unpackVote(b []byte) (Vote, error) {
 	b = inflated(b)
 	if len(b) == 0 {
 		return Vote{}, errNoVote
@@ -288,7 +299,7 @@ func (t *Template) unpackVoice(u *unpacker, tag uint64, statements []Answer) Voi
 
 // unpackStatement first tries all the bytes that are left, since most votes end with their only statement.
 func (t *Template) unpackStatement(u *unpacker) Answer {
-	if _, _, a, known := statements.find(t, []byte(u.rest)); known {
+	if a, known := statements.find(t, u.rest); known {
 		u.rest = ""
 		return a
 	}
