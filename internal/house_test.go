@@ -60,7 +60,7 @@ var mayKnow = map[string]string{
 	"api":            "record accounts contract ballot certificate kernel hall seal epoch client strictjson turns upgrade/legacy",
 	"register":       "record accounts certificate kernel hall seal api/view",
 	"founding":       "record ballot hall seal epoch order node/home strictjson",
-	"node":           "record accounts contract ballot certificate kernel steering hall seal epoch client judge web model config durable order store api register strictjson upgrade/stream",
+	"node":           "record accounts contract ballot certificate kernel steering hall seal epoch client judge web model config durable order store api register strictjson upgrade/stream prefetch",
 	"rules/payout":   "rules/ledger",
 	"rules/ledger":   "",
 	"upgrade/stream": "record spending",

@@ -100,3 +100,9 @@ func (a *Arena) Encode(v any) []byte {
 	*a = AppendEncoded(*a, v)
 	return slices.Clip((*a)[from:])
 }
+
+// Encoded is a value that has been, and is written as it is.
+type Encoded []byte
+
+// MarshalCBOR tells the library so.
+func (e Encoded) MarshalCBOR() ([]byte, error) { return e, nil }

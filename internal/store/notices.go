@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -10,6 +12,28 @@ type Notices struct {
 	Ended  uint64   // the seq of the last result before the block
 	Height uint64
 	List   []record.Notice
+
+	encoded []record.Encoded // see [Notices.Encode]
+}
+
+// atPlace is encoded as [Notices] or [Placed] is.
+type atPlace[T any] struct {
+	_             struct{} `cbor:",toarray"`
+	Ended, Height uint64
+	Told          T
+}
+
+// Encode encodes each notice, once for both the chain and the store. The list must not change afterward.
+func (n *Notices) Encode(arena *record.Arena) {
+	n.encoded = slices.Grow(n.encoded, len(n.List)-len(n.encoded))
+	for i := len(n.encoded); i < len(n.List); i++ {
+		n.encoded = append(n.encoded, arena.Encode(&n.List[i]))
+	}
+}
+
+func (n Notices) appendTo(to []byte) []byte {
+	n.Encode(new(record.Arena))
+	return record.AppendEncoded(to, &atPlace[[]record.Encoded]{Ended: n.Ended, Height: n.Height, Told: n.encoded})
 }
 
 // A Placed is one notice, with its block's place.
@@ -24,9 +48,10 @@ func (p Placed) Digest() record.Digest { return noticeDigest(record.Encode(p)) }
 
 // Chain returns a chain of digests, with those of these notices added.
 func (n Notices) Chain(chain record.Digest) record.Digest {
-	var placed Placed
+	n.Encode(new(record.Arena))
+	placed := atPlace[record.Encoded]{Ended: n.Ended, Height: n.Height}
 	var encoded []byte
-	for placed = range n.All {
+	for _, placed.Told = range n.encoded {
 		encoded = record.AppendEncoded(encoded[:0], &placed)
 		chain = record.ChainNotice(chain, noticeDigest(encoded))
 	}

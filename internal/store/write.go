@@ -138,7 +138,7 @@ func (w *writer) addNotices(n *Notices) {
 	if len(n.List) == 0 {
 		return
 	}
-	w.value = record.AppendEncoded(w.value[:0], n)
+	w.value = n.appendTo(w.value[:0])
 	w.addFrame(segment.Records, n.Height, numberKey(notices, n.Ended, n.Height), w.value)
 	for app := range n.applications() {
 		w.set(nameKey(byApp, app, n.Ended), nil)

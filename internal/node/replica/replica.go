@@ -212,6 +212,7 @@ func (r *Replica) root(block *Block, d *Decision) error {
 	written.Spotless = !block.blemished.Load() && len(d.Block.BadShares) == 0
 	r.logBytes.Add(uint64(block.Bytes))
 	written.Notices = store.Notices{Ended: r.ended.Load(), Height: block.Height, List: view.AppendNotices(written.Notices.List, r.hall, d.Effects)}
+	written.Notices.Encode(&d.leaves.encoded)
 	r.noticed = written.Notices.Chain(r.noticed)
 	if needsSeal {
 		d.receipts = r.state(d.leaves, d.Applied, d.draft, block)

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
@@ -33,6 +34,7 @@ func (s *statements) release() {
 	s.encoded, s.endings = s.encoded[:0], emptied(s.endings)
 	for _, e := range s.encoders {
 		e.records.Reset()
+		e.encoded = e.encoded[:0]
 	}
 	spareStatements.Put(s)
 }
@@ -57,18 +59,7 @@ func (r *Replica) state(leaves *statements, applied Applied, d *draft, block *Bl
 	if from := len(level.Leaves); len(stored) >= from+len(ended) {
 		level.Leaves, ended = append(level.Leaves, stored[from:from+len(ended)]...), nil
 	}
-	leaves.block.Results = slices.Grow(leaves.block.Results, len(ended))
-	latest := map[string]uint64{} // by owner
-	endings := leaves.encodeAll(r.hall, ended)
-	for i := range endings {
-		e := &endings[i]
-		seq, owner := level.Total.Ended-uint64(len(ended)-1-i), e.result.Owner
-		if latest[owner] == 0 {
-			latest[owner] = r.previous(owner, seq)
-		}
-		leaves.addResult(e, seq, skipped, latest[owner])
-		latest[owner], skipped = seq, 0
-	}
+	leaves.addResults(r.hall, r.number(leaves.endings, ended, level.Total.Ended, skipped))
 	if d != nil {
 		d.height = level.Height
 		d.leaf, _ = leaves.add(d.Statement())
@@ -105,44 +96,99 @@ func (s *statements) addReceipts(replies []accounts.Reply) []int {
 	return leaves
 }
 
-// An ending is a question's vote record, and the result that sums it up.
+// An ending is a question with the numbers of its [record.Statement].
 type ending struct {
-	question *certificate.Question
-	head     []byte
-	parts    []record.Part
-	result   record.Result
-	grounds  record.Digest
+	question               *certificate.Question
+	seq, skipped, previous uint64
 }
 
+// number appends an ending for each of a block's questions, given the seq of the last.
+func (r *Replica) number(endings []ending, ended []*certificate.Question, last, skipped uint64) []ending {
+	latest := map[string]uint64{} // by owner
+	for i, q := range ended {
+		seq := last - uint64(len(ended)-1-i)
+		if latest[q.Owner] == 0 {
+			latest[q.Owner] = r.previous(q.Owner, seq)
+		}
+		endings = append(endings, ending{q, seq, skipped, latest[q.Owner]})
+		latest[q.Owner], skipped = seq, 0
+	}
+	return endings
+}
+
+// An encoder makes all that is sealed and stored of one ending after another, while that is in its core's caches.
 type encoder struct {
-	records certificate.Encoder
-	grounds dossier.Digester
+	records  certificate.Encoder
+	digester dossier.Digester
+	encoded  record.Arena
+
+	// These are encoded from here, so that none needs memory of its own.
+	statement record.Statement
+	result    record.Result
+	grounds   record.Digest
 }
 
-func (s *statements) encodeAll(h *hall.Hall, ended []*certificate.Question) []ending {
-	cores := runtime.GOMAXPROCS(0)
+func (s *statements) addResults(h *hall.Hall, endings []ending) {
+	cores, level := runtime.GOMAXPROCS(0), &s.block.Level
 	for len(s.encoders) < cores {
 		s.encoders = append(s.encoders, new(encoder))
 	}
-	for _, q := range ended {
-		s.endings = append(s.endings, ending{question: q})
-	}
+	firstLeaf := len(level.Leaves)
+	s.endings, level.Leaves = endings, append(level.Leaves, make([]record.Digest, len(endings))...)
+	s.block.Results = slices.Grow(s.block.Results, len(endings))[:len(endings)]
 	var taken atomic.Int64
-	inGroups(s.endings, cores, func(group []ending) []struct{} {
+	inGroups(endings, cores, func(share []ending) []struct{} {
 		own := s.encoders[taken.Add(1)-1]
-		for i := range group {
-			e, q := &group[i], group[i].question
-			e.head, e.parts = own.records.Encode(q)
-			e.result, e.grounds = view.Result(q, record.RecordDigest(e.head)), own.grounds.Digest(h, q)
+		for group := range slices.Chunk(share, prefetch.Group) {
+			fetchEnded(group)
+			for _, e := range group {
+				i := int(e.seq - endings[0].seq)
+				s.block.Results[i] = own.encode(h, e, level.Height, firstLeaf+i)
+				level.Leaves[firstLeaf+i] = seal.Leaf(s.block.Results[i].Statement)
+			}
 		}
 		return nil
 	})
-	return s.endings
 }
 
-func (s *statements) addResult(e *ending, seq, skipped, previous uint64) {
-	leaf, statement := s.add(record.Statement{Result: &e.result, Seq: seq, Skipped: skipped, Previous: previous, Grounds: &e.grounds})
-	stored := store.NewResult(&e.result, seq, s.block.Level.Height, leaf, statement)
-	stored.Record, stored.Parts = e.head, e.parts
-	s.block.Results = append(s.block.Results, stored)
+// fetchEnded spares an encoder most waits for memory. Nothing has read a question's hearings since its window opened.
+func fetchEnded(group []ending) {
+	for _, e := range group {
+		prefetch.Value(e.question)
+	}
+	hearings := make([]*certificate.Hearing, 0, prefetch.Group)
+	for _, e := range group {
+		prefetch.List(e.question.Rounds)
+		prefetch.List(e.question.Submission.Args)
+	}
+	for _, e := range group {
+		if rounds := e.question.Rounds; len(rounds) > 0 && rounds[0].Hearing != nil {
+			hearings = append(hearings, rounds[0].Hearing)
+			prefetch.Value(rounds[0].Hearing)
+			prefetch.List(rounds[0].Answer)
+			prefetch.List(rounds[0].Ranges)
+		}
+	}
+	for _, h := range hearings {
+		prefetch.List(h.Seats)
+		prefetch.List(h.Votes)
+		prefetch.List(h.Accounts)
+	}
+	for _, h := range hearings {
+		for _, vote := range h.Votes {
+			prefetch.List(vote)
+		}
+		for _, a := range h.Accounts {
+			prefetch.Value(a.Explanation)
+		}
+	}
+}
+
+func (own *encoder) encode(h *hall.Hall, e ending, height uint64, leaf int) store.Result {
+	head, parts := own.records.Encode(e.question)
+	own.result, own.grounds = view.Result(e.question, record.RecordDigest(head)), own.digester.Digest(h, e.question)
+	own.statement = record.Statement{Result: &own.result, Seq: e.seq, Skipped: e.skipped, Previous: e.previous, Grounds: &own.grounds}
+	stored := store.NewResult(&own.result, e.seq, height, leaf, own.encoded.Encode(&own.statement))
+	stored.Record, stored.Parts = head, parts
+	return stored
 }
