@@ -15,13 +15,15 @@ func (c Cover) Draft(args []byte, about time.Time) *Draft {
 	if t.briefReadsToday || t.seatReadsToday || t.earliest != nil || t.deadline != nil {
 		return (*Draft)(asCase)
 	}
-	asCase.subject, _ = asCase.Subject() // If that fails, it will again.
+	if subject, err := asCase.Subject(); err == nil {
+		asCase.subject = &subject
+	}
 	return (*Draft)(asCase)
 }
 
 // DraftLike is a quicker [Cover.Draft], given nil or a draft that is known to have the same subject.
 func (c Cover) DraftLike(like *Draft, args []byte, about time.Time) *Draft {
-	if like == nil || like.subject == (Subject{}) {
+	if like == nil || like.subject == nil {
 		return c.Draft(args, about)
 	}
 	asCase, err := c.Ask(args, about)

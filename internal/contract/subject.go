@@ -27,8 +27,8 @@ var briefs = sync.Pool{New: func() any { return new(Brief) }}
 
 // Subject returns the case's subject. It fails if [Case.Brief] would.
 func (c *Case) Subject() (Subject, error) {
-	if c.subject != (Subject{}) {
-		return c.subject, nil
+	if c.subject != nil {
+		return *c.subject, nil
 	}
 	t, s := c.template, c.scope()
 	b := briefs.Get().(*Brief)
