@@ -162,6 +162,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [a-steady-ci](a-steady-ci.md) | Run tests that wait in virtual time, give real processes their own cores, and take seeds from the tree. |
 | [rules-3-measured](rules-3-measured.md) | The simpler rules leave the wait as it was, for 2% more pages and 6% more CPU. Names the oracle for a new hall. |
 | [peak-at-400](peak-at-400.md) | The runs of the rewritten hall and log on 400 real validators, and what gave way in each. |
+| [where-the-time-goes](where-the-time-goes.md) | The peak on 400 real validators beside its limit: each phase, its long tail, and how the machines spent their time. |
 | [an-unheard-appeal](an-unheard-appeal.md) | A sure answer outlives an appeal only if that appeal bore it out, so no outage has a corrected answer paid. |
 | [holding-for-a-link](holding-for-a-link.md) | Count an appeal without a link that is down, keep that count, and try again for three days. |
 | [what-a-policy-remembers](what-a-policy-remembers.md) | A remembered article that says nothing is judged by its text, and not by guesses from its votes. Old articles go to an archive, and a bounty's claim has a last review. |

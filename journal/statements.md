@@ -39,3 +39,19 @@ On the way we found that one damaged length in the file, with the index lost too
 
 `go test -v ./internal/node -run TestStatementsOutlast` rolls back, damages and wipes the keepers of four real validators in turn, under load. In one run each had
 every statement 0.2 to 0.8 s after it was ready, and all 66 were read back. That is a small safe; we have not timed a large one.
+
+## Three keepers could not carry an application
+
+Among 400 at the peak, an application's three keepers reached 44,000 goroutines and 4.4 GB, and fell 92 blocks behind. In a later run one of them was the slowest validator of all.
+There are about 120 appeals a second. The SDK sends each reason to 13 nodes, and each of those passed it to every keeper. So a keeper checked 1,600 signatures a second, and answered as many offers of repair.
+
+| option | messages that a keeper must check, a second | why |
+|---|---|---|
+| as it was | 1,600 | |
+| a keeper acts once on the very same message | 120 | taken. The other 12 copies cost a hash each |
+| and 25 keepers divide the questions | 15 | taken. It also divides the offers of repair, from 1,600 to 190 |
+| all 400 divide the questions | 1 | every holder greets every keeper, so that takes 160,000 more links |
+
+These figures are counted from the rates, and not timed. [Where the time goes](where-the-time-goes.md) has the runs.
+
+Keepers that an application names each keep every text, as it was promised. A pass of repair used to walk the whole index to find what was new, which eight times as many keepers would have made dear. It now reads the end of the file.

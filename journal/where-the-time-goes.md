@@ -9,3 +9,60 @@ Rules 5 have never run at full size, and no earlier run measured how a machine's
 3. How much of a machine's time goes to computing, to sending, to the disk and to waiting?
 
 The smallest cluster that answers them is the target's own: 400 validators on 100 machines of 8 cores.
+Each machine ran four validators, and its share of the simulated world and of the load. The machines are virtual, they differ in speed, and their traffic goes through tunnels that use their own cores.
+
+## Before the work on speed
+
+This is [one run](reports/peak-400-seed-120201.json) of `peak`, on seed 120201, under rules 5 as they stood at commit 10f77a56. It had no violation, wrong answer or wrong payment.
+**It refused 11.6% of the questions, and the rest had a p99 of 85 s.** Rules 4 had given 63 s with no refusal, on other machines, so the two runs do not say how much of that is the code.
+
+| | measured | the limit | how the limit is counted |
+|---|---|---|---|
+| **The job** | | | |
+| p99 wait, of the acknowledged | 85 s | 13.2 s | Models, windows and appeals take 12.7 s in sim with a free log. Any protocol that puts verdicts on a log adds three steps |
+| typical wait | 45 s, with the refused | 8.2 s | 7.9 s in the same way, and two steps |
+| a step | 1.75 s | 0.15 s | the time of a block in this run's first five seconds, while blocks were nearly empty |
+| the loop's gain | 0.88 | | |
+| **A request, by phase** | **typical** | **slowest 1%** | |
+| to the log, and back with a proof | 9.1 s | 9.0 s | |
+| hearings | 21.9 s | 34.0 s | |
+| appeal windows | 5.1 s | 6.4 s | |
+| appeals | 0.3 s | 4.2 s | |
+| behind earlier claims on its policy | 5.9 s | 35.3 s | |
+| **A block, by phase** | **half of the validators** | **90%** | **the last** |
+| waiting for its proposal | 0.66 s | 0.69 s | 0.90 s |
+| receiving and checking its 2.4 MB | 0.29 s | 0.31 s | 0.56 s |
+| prevotes | 0.24 s | 0.30 s | 0.54 s |
+| precommits | 0.17 s | 0.20 s | 0.65 s |
+| from its decision to its duties | 0.73 s | 1.96 s | 13.7 s |
+| **A machine's eight cores** | **half of the machines** | **90%** | **the last** |
+| computing, in programs | 50% | 56% | 59% |
+| in the kernel | 23% | 24% | 26% |
+| stolen by its host | 4% | 8% | 34% |
+| idle while a task waited for the disk | 0.2% | 0.3% | 0.3% |
+| idle otherwise, which is waiting for other validators | 23% | 14% | 7% |
+| time in which some task waited for a core | 41% | 50% | 54% |
+| sending, which is part of the above: the tunnels' cores | 1.0 | 1.1 | 1.2 |
+| sent, in a second | 14 MB | 19 MB | 21 MB |
+
+A validator's or a machine's figure is its mean over the two minutes in which questions arrived. Each row is ranked by itself, so a column does not add up. The rows on idle time are 100% less the busy share.
+Applying a block overlaps with waiting for the next proposal, since that is what the proposer waits for.
+
+**Why the last ones were last.** Of the eight slowest validators, one had more work: it was one of the three keepers of the application's texts. Three were on a machine that lost a third of its time to its host.
+The other four shared a machine that was 86% busy on the same work as the rest, so we take it for a slower machine. No block waits for any of them, since a proposer waits for three in five.
+
+**What a validator computes,** from five profiles of seconds 45 to 65, as shares of its 1.14 cores:
+
+| | |
+|---|---|
+| applying blocks, which is serial | 20% |
+| opening and counting votes, on every core | 11% |
+| the collector | 9% |
+| checking a proposed block's signatures and reading it | 7% |
+| parsing pages | 6% |
+| system calls, nearly all for sockets | 6% |
+| model calls and their replies | 5% |
+| encoding checkpoints | 4% |
+
+**What follows.** The machines were busy, and the tail did not set the pace. So each validator must have less to do, and the proposer must stop passing the hall's time on to every block.
+The disk is no cause. The kernel and the tunnels take a third of what is used, so fewer packets are worth as much as quicker code.

@@ -3,6 +3,8 @@ package accounts_test
 import (
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -97,15 +99,51 @@ func TestAnApplicationThatIsAppointedKeepsItsAllowance(t *testing.T) {
 
 func TestKeepersAreThreeUnlessNamedAndOutlastAnyWhoLeave(t *testing.T) {
 	s := newStage(t)
-	if keepers := s.books.Keepers("insurer"); len(keepers) != 3 {
+	if keepers := s.books.Keepers("insurer").All; len(keepers) != 3 {
 		t.Errorf("by default they are %v", keepers)
 	}
 	s.want(accounts.Invalid, s.request("insurer", record.Configure, "", `{"keepers":[1,7]}`))
 	s.want(taken, s.request("insurer", record.Configure, "", `{"keepers":[1,2]}`))
 	s.settings.Gone = func(v record.Validator) bool { return v == 2 }
 	s.books.Adopt(s.settings)
-	if keepers := s.books.Keepers("insurer"); len(keepers) != 2 || keepers[0] != 1 || keepers[1] == 2 {
+	if keepers := s.books.Keepers("insurer").All; len(keepers) != 2 || keepers[0] != 1 || keepers[1] == 2 {
 		t.Errorf("after one has left they are %v", keepers)
+	}
+}
+
+func TestALargeNetworkDividesTheTextsUnlessTheirKeepersWereNamed(t *testing.T) {
+	s := newStage(t)
+	s.settings.Members = 400
+	s.books.Adopt(s.settings)
+	keepers, load := s.books.Keepers("insurer"), map[record.Validator]int{}
+	const questions = 5000
+	for i := range questions {
+		for _, v := range keepers.Of(record.QuestionFor("insurer", fmt.Sprint(i))) {
+			load[v]++
+		}
+	}
+	if most := slices.Max(slices.Collect(maps.Values(load))); len(load) != 25 || most > questions*3/25*6/5 {
+		t.Errorf("%d validators keep them, and one has %d of %d", len(load), most, questions)
+	}
+
+	gone := keepers.All[7]
+	s.settings.Gone = func(v record.Validator) bool { return v == gone }
+	s.books.Adopt(s.settings)
+	for i := range questions {
+		id := record.QuestionFor("insurer", fmt.Sprint(i))
+		before, after := keepers.Of(id), s.books.Keepers("insurer").Of(id)
+		stay := slices.DeleteFunc(slices.Clone(after), func(v record.Validator) bool { return !slices.Contains(before, v) })
+		if len(after) != 3 || len(stay) < 2 || slices.Contains(after, gone) {
+			t.Fatalf("once %d has left, the keepers %v become %v", gone, before, after)
+		}
+	}
+
+	s.settings.Gone = nil
+	s.books.Adopt(s.settings)
+	s.want(taken, s.request("insurer", record.Configure, "", `{"keepers":[1,2,3,4]}`))
+	s.books.Adopt(s.settings)
+	if named := s.books.Keepers("insurer").Of(record.QuestionID{}); !slices.Equal(named, []record.Validator{1, 2, 3, 4}) {
+		t.Errorf("four were named, and %v keep a text", named)
 	}
 }
 

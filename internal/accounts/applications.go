@@ -2,7 +2,6 @@ package accounts
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"maps"
@@ -14,10 +13,8 @@ import (
 )
 
 const (
-	defaultKeepers = 3
-	maxKeepers     = 16
-	accountBytes   = 1 << 10 // what an administrator is charged for each that it enrols
-	nameRule       = "use up to 128 letters, digits, dots, dashes and underscores"
+	accountBytes = 1 << 10 // what an administrator is charged for each that it enrols
+	nameRule     = "use up to 128 letters, digits, dots, dashes and underscores"
 )
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$`)
@@ -38,7 +35,7 @@ type account struct {
 	Unsettled bool // it is in [state.Unsettled]
 	Waste     waste
 	Keys      []record.Key // oldest first
-	Keepers   []record.Validator
+	Keepers   record.Keepers
 	Dropped   bool // by a change of settings
 }
 
@@ -96,7 +93,7 @@ func (b *Books) considerEnrol(v *visit) (Action, *Refusal) {
 func (b *Books) enrol(app record.Application) {
 	a := b.Accounts[app.Name]
 	if a == nil {
-		a = &account{Keepers: withKeepers(app.Name, nil, defaultKeepers, b.settings.Members, b.isMember)}
+		a = &account{Keepers: b.keepersAfter(app.Name, record.Keepers{})}
 		b.Accounts[app.Name] = a
 	}
 	if a.Keys == nil || !bytes.Equal(a.Key, app.Key) {
@@ -128,7 +125,7 @@ func (b *Books) reenrol(old []record.Application) {
 	}
 	for name, a := range b.Accounts {
 		a.Admin = a.Admin && !revoked
-		a.Keepers = KeepersAfter(name, a.Keepers, b.settings.Members, b.isMember)
+		a.Keepers = b.keepersAfter(name, a.Keepers)
 	}
 	for _, app := range b.settings.Applications {
 		isSetAnew := slices.ContainsFunc(old, func(was record.Application) bool { return was.Name == app.Name && was.Allowance != app.Allowance })
@@ -137,48 +134,4 @@ func (b *Books) reenrol(old []record.Application) {
 		}
 		b.enrol(app)
 	}
-}
-
-// KeepersAfter returns an application's keepers in an epoch that has so many numbers, given those that it had before.
-// If those are not known, it gives the usual number.
-func KeepersAfter(app string, before []record.Validator, numbers int, isMember func(record.Validator) bool) []record.Validator {
-	left := slices.DeleteFunc(slices.Clone(before), func(v record.Validator) bool { return !isMember(v) })
-	return withKeepers(app, left, cmp.Or(len(before), defaultKeepers), numbers, isMember)
-}
-
-// Keepers returns the validators who keep the statements made on an application's contracts.
-func (b *Books) Keepers(app string) []record.Validator {
-	if a := b.Accounts[app]; a != nil {
-		return a.Keepers
-	}
-	return nil
-}
-
-// withKeepers adds validators until there are n, from a place that the name picks.
-func withKeepers(name string, keepers []record.Validator, n, numbers int, isMember func(record.Validator) bool) []record.Validator {
-	digest := record.Hash("keepers", []byte(name))
-	first := int(digest[0])<<8 | int(digest[1])
-	for i := 0; i < numbers && len(keepers) < n; i++ {
-		v := record.Validator((first + i) % numbers)
-		if isMember(v) && !slices.Contains(keepers, v) {
-			keepers = append(keepers, v)
-		}
-	}
-	return keepers
-}
-
-func (b *Books) considerConfigure(v *visit) (Action, *Refusal) {
-	if refusal := b.mayBuild(v.account); refusal != nil {
-		return nil, refusal
-	}
-	var wanted record.Preferences
-	if err := strictjson.Unmarshal(v.Body, &wanted); err != nil || len(wanted.Keepers) < 1 || len(wanted.Keepers) > maxKeepers {
-		return Refuse(Invalid, "keepers", "list the numbers of 1 to %d validators", maxKeepers)
-	}
-	for i, keeper := range wanted.Keepers {
-		if !b.isMember(keeper) || slices.Contains(wanted.Keepers[:i], keeper) {
-			return Refuse(Invalid, "keepers", "%d is no validator's number, or is listed twice", keeper)
-		}
-	}
-	return func() { v.account.Keepers = wanted.Keepers }, nil
 }

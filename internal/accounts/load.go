@@ -29,7 +29,7 @@ func (b *Books) LoadHead(head stream.Head) {
 func (b *Books) Load(entry stream.Entry) error {
 	switch e := entry.(type) {
 	case *stream.Application:
-		a := &account{Application: e.Application, Keys: e.Keys, Keepers: e.Keepers, Dropped: e.Dropped, budget: budget{Meter: e.Meter, Cap: e.Cap}}
+		a := &account{Application: e.Application, Keys: e.Keys, Keepers: b.loadKeepers(e.Name, e.Keepers), Dropped: e.Dropped, budget: budget{Meter: e.Meter, Cap: e.Cap}}
 		a.Owed, a.Appealing, b.Accounts[e.Name] = e.Owed, e.Appealing, a
 		b.unsettle(a)
 	case *stream.Template:

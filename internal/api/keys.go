@@ -64,7 +64,7 @@ func (s *server) account(ctx context.Context, _ *struct{}) (*client.Account, err
 			return
 		}
 		account.Admin = app.Admin
-		for _, v := range h.Books().Keepers(who.app) {
+		for _, v := range h.Books().Keepers(who.app).All {
 			account.Keepers = append(account.Keepers, int(v))
 		}
 	})

@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -35,7 +34,7 @@ func (s *server) keep(ctx context.Context, l *letter) <-chan error {
 		// Its request may reach the log even if its sender hangs up.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), submitLimit)
 		defer cancel()
-		if err := s.cfg.Keeper.Keep(ctx, s.roster(l.contract), l.Request, l.text); err != nil {
+		if err := s.cfg.Keeper.Keep(ctx, s.roster(l.contract, l.question), l.Request, l.text); err != nil {
 			kept <- unsure(err)
 		} else {
 			kept <- nil
@@ -44,10 +43,10 @@ func (s *server) keep(ctx context.Context, l *letter) <-chan error {
 	return kept
 }
 
-// roster lists the keepers that a contract's owner names, and then the validators
+// roster lists the keepers of a question's texts, and then the validators
 // that follow the last of those by number, so that every node falls to the same ones.
-func (s *server) roster(contract string) keeper.Roster {
-	return keeper.NewRoster(s.Keepers(s.Owner(contract)), s.backend.Epoch().Members())
+func (s *server) roster(contract string, id record.QuestionID) keeper.Roster {
+	return keeper.NewRoster(s.Keepers(s.Owner(contract)).Of(id), s.backend.Epoch().Members())
 }
 
 // Owner implements [keeper.Rules].
@@ -61,9 +60,9 @@ func (s *server) Owner(contract string) (owner string) {
 }
 
 // Keepers implements [keeper.Rules].
-func (s *server) Keepers(owner string) (named []record.Validator) {
-	s.backend.Read(func(h *hall.Hall) { named = slices.Clone(h.Books().Keepers(owner)) })
-	return named
+func (s *server) Keepers(owner string) (keepers record.Keepers) {
+	s.backend.Read(func(h *hall.Hall) { keepers = h.Books().Keepers(owner) }) // The books replace a list, and never change one.
+	return keepers
 }
 
 // contractOf returns the contract of a question, open or ended.
@@ -123,7 +122,7 @@ func (s *server) texts(ctx context.Context, who *reader, id record.QuestionID) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchLimit)
 	defer cancel()
-	found := s.cfg.Keeper.Find(ctx, s.roster(seen.question.Contract), id, &who.call, wanted)
+	found := s.cfg.Keeper.Find(ctx, s.roster(seen.question.Contract, id), id, &who.call, wanted)
 	for i := range list {
 		hash, _ := hex.DecodeString(list[i].Hash)
 		if text, ok := found[string(hash)]; ok && list[i].ErasedAt.IsZero() {
@@ -156,7 +155,7 @@ func (s *server) firstSalt(ctx context.Context, l *letter) ([]byte, error) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, searchLimit)
 		defer cancel()
-		salt, err := s.cfg.Keeper.Recall(ctx, s.roster(l.contract), l.Request, l.text, first.Text)
+		salt, err := s.cfg.Keeper.Recall(ctx, s.roster(l.contract, l.question), l.Request, l.text, first.Text)
 		if err != nil {
 			return nil, unsure(err)
 		} else if salt == nil {

@@ -96,8 +96,8 @@ func (n *node) bequeath(ctx context.Context) error {
 		return err
 	}
 	rules := api.Rules(n.home.Network, backend{n})
-	heirs := func(owner string) keeper.Roster {
-		return keeper.NewRoster(accounts.KeepersAfter(owner, rules.Keepers(owner), len(latest.Validators), latest.Has), latest.Members())
+	heirs := func(owner string, id record.QuestionID) keeper.Roster {
+		return keeper.NewRoster(accounts.KeepersAfter(owner, rules.Keepers(owner), len(latest.Validators), latest.Has).Of(id), latest.Members())
 	}
 	dial := func(ctx context.Context, to record.Validator) (keeper.Link, error) {
 		return n.log.CallAsLeaver(ctx, int(to))

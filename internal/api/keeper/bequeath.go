@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math"
 	"time"
@@ -13,9 +14,9 @@ import (
 const nobody = record.Validator(math.MaxUint16)
 
 // Bequeath hands on the texts in dir, for a validator that has left. It returns once each is on
-// as many other disks as its owner names, since those of its keepers that stay may have lost theirs.
-// The heirs of an owner are its keepers now. They check each text against the log, as in a repair.
-func Bequeath(ctx context.Context, dir string, rules Rules, heirs func(owner string) Roster, dial Dial, logger *slog.Logger) error {
+// as many other disks as it has keepers, since those of its keepers that stay may have lost theirs.
+// The heirs of a question are its keepers now. They check each text against the log, as in a repair.
+func Bequeath(ctx context.Context, dir string, rules Rules, heirs func(owner string, _ record.QuestionID) Roster, dial Dial, logger *slog.Logger) error {
 	k := New(nobody, dir, rules, dial, logger)
 	defer k.safe.close()
 	defer k.links.close()
@@ -23,27 +24,33 @@ func Bequeath(ctx context.Context, dir string, rules Rules, heirs func(owner str
 		return nil
 	}
 	logger.Info("handing statements on to their keepers")
-	for after := slot(nil); ; {
-		page, err := k.safe.page(after, 0, maxOffered)
-		if err != nil || len(page) == 0 {
-			return err
+	end, err := k.safe.indexed()
+	for at := int64(0); err == nil && at < end; {
+		var page []held
+		if page, at, err = k.safe.page(at, end, maxOffered); err == nil {
+			err = k.handOn(ctx, page, heirs)
 		}
-		after = page[len(page)-1].slot
-		byOwner := map[string][]Entry{}
-		for _, h := range page {
-			if h.Entry != nil && !k.erasedAfterFiling(h.Entry) { // It cannot sync any more.
-				owner := rules.Owner(h.Contract)
-				byOwner[owner] = append(byOwner[owner], *h.Entry)
-			}
+	}
+	return err
+}
+
+func (k *Keeper) handOn(ctx context.Context, page []held, heirs func(owner string, _ record.QuestionID) Roster) error {
+	rosters, lots := map[string]Roster{}, map[string][]Entry{}
+	for _, h := range page {
+		if !k.erasedAfterFiling(h.Entry) { // It cannot sync any more.
+			roster := heirs(k.rules.Owner(h.Contract), h.Question)
+			name := fmt.Sprint(roster.Order[:roster.Named])
+			rosters[name], lots[name] = roster, append(lots[name], *h.Entry)
 		}
-		for owner, entries := range byOwner {
-			for m := range copiesOf(entries) {
-				if err := k.insist(ctx, heirs(owner), m); err != nil {
-					return err
-				}
+	}
+	for name, entries := range lots {
+		for m := range copiesOf(entries) {
+			if err := k.insist(ctx, rosters[name], m); err != nil {
+				return err
 			}
 		}
 	}
+	return nil
 }
 
 // insist spreads a message until that succeeds, or ctx ends.

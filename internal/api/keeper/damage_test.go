@@ -138,7 +138,8 @@ func TestTheIndexHasNoEmptyKey(t *testing.T) {
 
 	for name, dir := range map[string]string{"a new index": s.dir, "an earlier build's": earlier.dir} {
 		s := &safe{dir: dir}
-		if page, err := s.page(nil, 0, 10); err != nil || len(page) != 1 || page[0].Entry == nil {
+		end, _ := s.indexed()
+		if page, _, err := s.page(0, end, 10); err != nil || len(page) != 1 || page[0].Entry == nil {
 			t.Errorf("%s lists %v: %v", name, page, err)
 		}
 		if _, closer, err := s.index.Get(nil); err == nil {

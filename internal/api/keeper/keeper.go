@@ -10,7 +10,7 @@
 // signed call, and copies one only to a validator that the log names as its keeper.
 //
 //	the node that a party talks to  spread.go links.go
-//	a keeper                        keeper.go safe.go
+//	a keeper                        keeper.go safe.go repeats.go
 //	making up for a lost disk       repair.go inherit.go
 //	when a keeper leaves            bequeath.go
 package keeper
@@ -73,8 +73,8 @@ type Rules interface {
 	Filed(*Entry) (bool, error)
 	// Owner returns the application that owns a contract, or "".
 	Owner(contract string) string
-	// Keepers returns the validators that an owner names.
-	Keepers(owner string) []record.Validator
+	// Keepers returns the validators that keep an owner's texts.
+	Keepers(owner string) record.Keepers
 	// Sync returns once this node has applied all that was ordered before the call.
 	Sync(context.Context) error
 }
@@ -91,6 +91,7 @@ type Keeper struct {
 	owners  sync.Map // of the contracts that have had texts here
 	doubts  sync.Map // the questions that have texts which may prove to be erased
 	repairs sync.Map // by validator
+	taken   sync.Map // the texts that it was lately asked to keep, by the digest of their message
 	erasing chan record.QuestionID
 	overdue chan struct{} // more was erased than erasing holds
 
@@ -217,7 +218,7 @@ func (k *Keeper) answer(ctx context.Context, m *message) (r reply, err error) {
 	case m.Request != nil && len(m.Hashes) == 1:
 		r.Texts, err = k.recall(ctx, m.Request, m.Text.Salt, m.Hashes[0])
 	case m.Request != nil:
-		err = k.keep(ctx, m.Request, m.Text)
+		err = k.keepOnce(ctx, m)
 	case m.Pass != nil:
 		r.Texts, err = k.show(ctx, m.Question, m.Pass, m.Hashes)
 	case len(m.Offered) > 0:

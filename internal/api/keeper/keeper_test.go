@@ -23,6 +23,8 @@ import (
 type lenient struct {
 	erased, late atomic.Bool // of the first text
 	keepers      atomic.Pointer[[]record.Validator]
+	divide       atomic.Bool
+	checked      atomic.Int64 // requests
 }
 
 func (l *lenient) Filed(e *Entry) (bool, error) {
@@ -34,11 +36,12 @@ func (l *lenient) Filed(e *Entry) (bool, error) {
 
 func (*lenient) Owner(string) string { return "acme" }
 
-func (l *lenient) Keepers(string) []record.Validator {
-	return *cmp.Or(l.keepers.Load(), new([]record.Validator))
+func (l *lenient) Keepers(string) record.Keepers {
+	return record.Keepers{All: *cmp.Or(l.keepers.Load(), new([]record.Validator)), Divide: l.divide.Load()}
 }
 
-func (*lenient) MayKeep(_ context.Context, r *record.Request) (record.QuestionID, string, error) {
+func (l *lenient) MayKeep(_ context.Context, r *record.Request) (record.QuestionID, string, error) {
+	l.checked.Add(1)
 	return record.QuestionFor(r.App, r.Key), "kessa", nil
 }
 

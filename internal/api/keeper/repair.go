@@ -46,13 +46,16 @@ type repair struct {
 // A basis is all that could, by changing, leave a keeper without a text that it has been offered.
 type basis struct {
 	ours, theirs uint64 // the safes' generations
-	owners       []string
+	owners       owners
 	since        time.Time
 }
 
+// owners has the keepers of some applications, by name.
+type owners map[string]record.Keepers
+
 // holds reports whether nothing has changed since.
 func (was basis) holds(now basis) bool {
-	return was.ours == now.ours && was.theirs == now.theirs && slices.Equal(was.owners, now.owners)
+	return was.ours == now.ours && was.theirs == now.theirs && maps.EqualFunc(was.owners, now.owners, record.Keepers.Equal)
 }
 
 // Unrepaired returns how many validators may lack texts that this one has and they should keep.
@@ -76,7 +79,7 @@ func (k *Keeper) Unrepaired(ctx context.Context) int {
 	return int(n.Load())
 }
 
-func (r *repair) stillWhole(ctx context.Context, owners []string) bool {
+func (r *repair) stillWhole(ctx context.Context, owners owners) bool {
 	was := r.whole.Load()
 	if was == nil {
 		return false
@@ -86,7 +89,7 @@ func (r *repair) stillWhole(ctx context.Context, owners []string) bool {
 }
 
 // greet returns the basis as it is now.
-func (r *repair) greet(ctx context.Context, owners []string) (basis, error) {
+func (r *repair) greet(ctx context.Context, owners owners) (basis, error) {
 	greeting, err := r.send(ctx, message{})
 	return basis{r.safe.generation.Load(), greeting.Generation, owners, time.Now()}, err
 }
@@ -109,19 +112,20 @@ func (k *Keeper) repairOthers(ctx context.Context) {
 	}
 }
 
-// ownersByKeeper lists, for each other validator, the owners that have texts here and name it.
-func (k *Keeper) ownersByKeeper() map[record.Validator][]string {
-	owners := map[record.Validator][]string{}
+// ownersByKeeper lists, for each other validator, the owners that have texts here and have it as a keeper.
+func (k *Keeper) ownersByKeeper() map[record.Validator]owners {
+	byKeeper := map[record.Validator]owners{}
 	for owner := range k.owners.Range {
-		for _, v := range k.rules.Keepers(owner.(string)) {
-			owners[v] = append(owners[v], owner.(string))
+		keepers := k.rules.Keepers(owner.(string))
+		for _, v := range keepers.All {
+			if byKeeper[v] == nil {
+				byKeeper[v] = owners{}
+			}
+			byKeeper[v][owner.(string)] = keepers
 		}
 	}
-	delete(owners, k.self)
-	for names := range maps.Values(owners) {
-		slices.Sort(names)
-	}
-	return owners
+	delete(byKeeper, k.self)
+	return byKeeper
 }
 
 func (r *repair) run(ctx context.Context) {
@@ -149,7 +153,7 @@ func (r *repair) run(ctx context.Context) {
 
 // pass offers what is new since the last one, or everything if the basis has
 // changed. It returns how long it spent on this validator's own disk.
-func (r *repair) pass(ctx context.Context, owners []string) (worked time.Duration, err error) {
+func (r *repair) pass(ctx context.Context, owners owners) (worked time.Duration, err error) {
 	now, err := r.greet(ctx, owners)
 	if err != nil {
 		return 0, err
@@ -165,16 +169,13 @@ func (r *repair) pass(ctx context.Context, owners []string) (worked time.Duratio
 
 	var copied int
 	var failed error
-	for after := slot(nil); ; {
+	for at, end := r.upTo, next; at < end; {
 		began := time.Now()
-		page, err := r.safe.page(after, r.upTo, maxOffered)
-		if err != nil {
+		var page []held
+		if page, at, err = r.safe.page(at, end, maxOffered); err != nil {
 			return worked, err
-		} else if len(page) == 0 {
-			break
 		}
-		after = page[len(page)-1].slot
-		page = slices.DeleteFunc(page, func(h held) bool { return h.Entry == nil || !slices.Contains(owners, r.rules.Owner(h.Contract)) })
+		page = slices.DeleteFunc(page, func(h held) bool { return !slices.Contains(owners[r.rules.Owner(h.Contract)].Of(h.Question), r.to) })
 		worked += time.Since(began)
 
 		lacking, err := r.offer(ctx, page)
@@ -226,7 +227,7 @@ func (r *repair) offer(ctx context.Context, page []held) (lacking []held, err er
 
 // due reports whether the keeper should have an entry.
 func (r *repair) due(e *Entry) (bool, error) {
-	if !slices.Contains(r.rules.Keepers(r.rules.Owner(e.Contract)), r.to) {
+	if !slices.Contains(r.rules.Keepers(r.rules.Owner(e.Contract)).Of(e.Question), r.to) {
 		return false, nil
 	}
 	return r.stands(e)

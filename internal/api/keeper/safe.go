@@ -392,29 +392,33 @@ func (s *safe) indexed() (size int64, err error) {
 	return size, err
 }
 
-// A held entry is one with its slot. It is nil if it cannot be read.
+// A held entry is one with its slot.
 type held struct {
 	slot
 	*Entry
 }
 
-// page returns the next few entries after a slot, of those that lie at or beyond an offset.
-func (s *safe) page(after slot, from int64, limit int) (page []held, err error) {
+// page returns the first few sound entries between two offsets, and the offset from which to go on.
+// It reads the file in order, so what lies before the first offset costs nothing.
+func (s *safe) page(from, to int64, limit int) (page []held, next int64, err error) {
+	full := errors.New("the page is full")
 	err = s.use(func() error {
-		it, err := s.index.NewIter(slotsAfter(after))
-		if err != nil {
-			return err
-		}
-		for it.First(); it.Valid() && len(page) < limit && err == nil; it.Next() {
-			if offset, _ := slot(it.Key()).span(); offset >= from {
-				h := held{slot: slices.Clone(it.Key())}
-				h.Entry, err = s.read(h.slot)
-				page = append(page, h)
+		next, err = scan(s.file, from, to, func(key slot, e *Entry) error {
+			if len(page) == limit {
+				return full
 			}
+			page = append(page, held{key, e})
+			return nil
+		})
+		if errors.Is(err, io.EOF) {
+			s.damaged.Store(true)
 		}
-		return errors.Join(err, it.Close())
+		return err
 	})
-	return page, err
+	if errors.Is(err, full) {
+		return page, next, nil
+	}
+	return page, to, err
 }
 
 // destroy overwrites the doomed among the entries whose slots begin with prefix,

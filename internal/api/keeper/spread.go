@@ -20,7 +20,7 @@ const (
 	searchInTurn = 2 * patience
 )
 
-// A Roster says who keeps an application's texts.
+// A Roster says who keeps a question's texts.
 type Roster struct {
 	Named int                // the first so many of Order
 	Order []record.Validator // every validator, in the order that they stand in for those
@@ -41,12 +41,12 @@ func NewRoster(named, members []record.Validator) Roster {
 	return roster
 }
 
-// Keep returns once as many validators as the application names have the text
+// Keep returns once as many validators as the question has keepers have the text
 // on their disks. For each that fails or is slow, it asks the next.
 //
 // This one keeps a copy too, since all of those may be lying. It has seen the text anyway.
 func (k *Keeper) Keep(ctx context.Context, roster Roster, r *record.Request, text record.Text) error {
-	if err := k.keep(ctx, r, text); err != nil {
+	if err := k.keepOnce(ctx, &message{Request: r, Text: text}); err != nil {
 		return err
 	}
 	return k.spread(ctx, roster, message{Request: r, Text: text})
@@ -66,7 +66,7 @@ func (k *Keeper) spread(ctx context.Context, roster Roster, m message) error {
 }
 
 // Find returns the texts that have these hashes, by hash, or those that it can
-// find before ctx ends. It asks the application's keepers, and then the others.
+// find before ctx ends. It asks the question's keepers, and then the others.
 func (k *Keeper) Find(ctx context.Context, roster Roster, id record.QuestionID, call *record.Call, hashes [][]byte) map[string]record.Text {
 	found, missing := map[string]record.Text{}, map[string]bool{}
 	for _, hash := range hashes {
