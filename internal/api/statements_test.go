@@ -307,7 +307,9 @@ func TestAReplayedErasureDestroysNoLaterReason(t *testing.T) {
 			go heir.Inherit(ctx, pipe{ctx, there, back})
 			return pipe{ctx, back, there}, nil
 		}
-		roster := func(string, record.QuestionID) keeper.Roster { return keeper.Roster{Named: 1, Order: []record.Validator{1}} }
+		roster := func(string, record.QuestionID) keeper.Roster {
+			return keeper.Roster{Named: 1, Order: []record.Validator{1}}
+		}
 		if check(t, keeper.Bequeath(t.Context(), dir, rules, roster, dial, quiet)); !has(heirs) {
 			t.Error("nobody erased the reason, and it was not handed on")
 		}
