@@ -2,49 +2,125 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 )
 
-// A wait for the frontier looks again after so long, and then half as often each time.
-const firstFrontierLook, slowestFrontierLook = time.Millisecond, 16 * time.Millisecond
+// A node has two ways to learn that it has missed nothing. It can ask the members where they stand, which is quick and works through a halt,
+// but takes two packets for each member. Or it can put a nonce in its next batch, which costs nothing and takes a step.
+//
+// So in a large network a node with readers keeps a nonce on its way, and asks the members only when none has come back lately.
+// Among 400, asking for every read made most of a validator's packets: see journal/fixed-cost.md.
+
+const (
+	// mostPolled is the size of the largest network in which a node always asks the members.
+	mostPolled = 32
+	// In a larger one, it sends a nonce so often while it has readers, and asks the members once its level is so old.
+	nonceInterval, staleLevel = 500 * time.Millisecond, 2 * time.Second
+
+	// However many readers wait, a node asks one member only so often: for each member of a small network, or in a large one.
+	leastPollGap, pollGapEach, largePollGap = 5 * time.Millisecond, 500 * time.Microsecond, time.Second
+	// A wait for the frontier looks again after so long, and then half as often each time.
+	firstFrontierLook, slowestFrontierLook = time.Millisecond, 16 * time.Millisecond
+)
 
 func (b backend) SyncAsOf(ctx context.Context, moment time.Time) error {
 	called := time.Now()
 	frontier, isKnown := uint64(0), false
-	for wait := firstFrontierLook; !b.level.covers(moment); wait = min(2*wait, slowestFrontierLook) {
+	return b.level.await(ctx, moment, b.Epoch().Size(), b.outbox.Fence, func(gap time.Duration) bool {
 		// Peers that stand below the blocks that this node began with may have given those up.
-		if height, ok := b.log.Frontier(called); ok && height+1 >= b.hadBlocks && (!isKnown || height < frontier) { // A liar may have been the first to answer.
+		if height, ok := b.log.Frontier(called, gap); ok && height+1 >= b.hadBlocks && (!isKnown || height < frontier) { // A liar may have been the first to answer.
 			frontier, isKnown = height, true
 		}
 		if isKnown && b.replica.Height() >= frontier && !b.isGivenUp() {
 			b.level.advance(called)
+			return true
+		}
+		return false
+	})
+}
+
+// A level is the moment before which a node has applied all that was acknowledged.
+type level struct {
+	mu     sync.Mutex
+	at     time.Time
+	fences []fence // on their way, oldest first
+}
+
+// A fence is closed once the node has applied all that was ordered before a moment.
+type fence struct {
+	closed <-chan struct{}
+	at     time.Time
+}
+
+// await returns once the level has passed a moment, among so many members. A poll reports whether their answers have brought it there.
+func (l *level) await(ctx context.Context, moment time.Time, members int, newFence func() <-chan struct{}, poll func(gap time.Duration) bool) error {
+	gap, patience := max(leastPollGap, time.Duration(members)*pollGapEach), time.Duration(0)
+	var back <-chan struct{}
+	if members > mostPolled {
+		gap, patience, back = largePollGap, staleLevel, l.fenceAfter(moment, newFence)
+	}
+	for look := firstFrontierLook; ; look = min(2*look, slowestFrontierLook) {
+		at := l.get()
+		wait := patience - time.Since(at)
+		if at.After(moment) || wait <= 0 && poll(gap) {
 			return nil
 		}
 		select {
-		case <-time.After(wait):
+		case <-back:
+			return nil
+		case <-time.After(max(wait, look)):
 		case <-ctx.Done():
 			return ctx.Err()
+		}
+	}
+}
+
+// fenceAfter returns the first fence that will bring the level past a moment. It also sends one ahead of the next readers, if that is due.
+func (l *level) fenceAfter(moment time.Time, newFence func() <-chan struct{}) <-chan struct{} {
+	const mostFences = 16 // A halted log returns none.
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	newest, now := l.at, time.Now()
+	if n := len(l.fences); n > 0 && l.fences[n-1].at.After(newest) {
+		newest = l.fences[n-1].at
+	}
+	if !newest.After(moment) || now.Sub(newest) >= nonceInterval {
+		next := fence{newFence(), now}
+		l.fences = slices.DeleteFunc(l.fences, func(f fence) bool { return f.closed == next.closed }) // Its nonce had yet to leave.
+		l.fences = append(l.fences[max(0, len(l.fences)-mostFences):], next)
+	}
+	for _, f := range l.fences {
+		if !f.at.Before(moment) {
+			return f.closed
 		}
 	}
 	return nil
 }
 
-// A level is the moment before which a node has applied all that was acknowledged.
-type level struct {
-	mu sync.Mutex
-	at time.Time
-}
-
-func (l *level) covers(moment time.Time) bool {
+func (l *level) get() time.Time {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.at.After(moment)
+	l.fences = slices.DeleteFunc(l.fences, func(f fence) bool {
+		select {
+		case <-f.closed:
+			l.raise(f.at)
+			return true
+		default:
+			return false
+		}
+	})
+	return l.at
 }
 
 func (l *level) advance(to time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.raise(to)
+}
+
+func (l *level) raise(to time.Time) {
 	if to.After(l.at) {
 		l.at = to
 	}

@@ -5,18 +5,14 @@ import (
 	"time"
 )
 
-// However many wait for the frontier, a node asks one member only so often, and all of them together so many times a second.
-const leastPollGap, pollRate = 5 * time.Millisecond, 2000
-
 // Frontier returns a height that was at most one short of the log's last block at the given time, if
-// enough members have said where they stand since then. It asks those who have not.
+// enough members have said where they stand since then. It asks those who have not, but none twice within a gap.
 //
 // A block takes over two thirds, all of whom have the one before. So it is enough that the rest could decide none.
 // This trusts members' words, and so serves only what a liar could do anyway, such as to show the log to a stranger.
-func (c *Comet) Frontier(since time.Time) (height uint64, isKnown bool) {
+func (c *Comet) Frontier(since time.Time, gap time.Duration) (height uint64, isKnown bool) {
 	roster := c.chain.latest()
 	var open []int64
-	gap := max(leastPollGap, time.Duration(roster.size())*time.Second/pollRate)
 	for _, member := range roster.turns {
 		if at := c.heightOf(member, since, gap); at > 0 {
 			open = append(open, at)
@@ -48,7 +44,7 @@ func (r *route) poll(since time.Time, gap time.Duration) stand {
 	r.mu.Lock()
 	said, isFresh, isOut := r.stand, r.asOf.After(since), r.asOf.Before(r.polled)
 	if isOut {
-		gap = reofferInterval
+		gap = max(gap, reofferInterval)
 	}
 	isDue := !isFresh && time.Since(r.polled) > gap
 	if isDue {

@@ -8,6 +8,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
+const leastPollGap = 5 * time.Millisecond
+
 func TestTheFrontierIsKnownThroughAHaltButNotAlone(t *testing.T) {
 	virtual.Parallel(t, testTheFrontierIsKnownThroughAHaltButNotAlone)
 }
@@ -19,14 +21,14 @@ func testTheFrontierIsKnownThroughAHaltButNotAlone(t *testing.T) {
 	c.stop(2, 3)
 	halted := time.Now()
 	c.await("two of four to show where the log has halted", func() bool {
-		height, isKnown := c.nodes[0].Frontier(halted)
+		height, isKnown := c.nodes[0].Frontier(halted, leastPollGap)
 		if isKnown && height+1 < reached {
 			t.Fatalf("the frontier is %d, though the log reached %d", height, reached)
 		}
 		return isKnown
 	})
 	c.stop(1)
-	if height, isKnown := c.nodes[0].Frontier(time.Now()); isKnown {
+	if height, isKnown := c.nodes[0].Frontier(time.Now(), leastPollGap); isKnown {
 		t.Errorf("a node that hears nobody takes %d for the frontier", height)
 	}
 }
