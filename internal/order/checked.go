@@ -2,13 +2,14 @@ package order
 
 import (
 	"bytes"
-	"fmt"
+	"crypto/ed25519"
 	"slices"
 	"sync"
 
 	cmted "github.com/cometbft/cometbft/crypto/ed25519"
 	"github.com/cometbft/cometbft/types"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/tallyhall/tallyhall/internal/signatures"
 )
 
 // checked remembers the votes' signatures that have proved good at the open height and the last, so that consensus need not check them again.
@@ -16,10 +17,10 @@ import (
 // Invariant: each is its key's signature of its message. Forgetting one costs only time.
 type checked struct {
 	mu          sync.Mutex
-	good, older signatures
+	good, older bySignature
 }
 
-type signatures map[[ed25519.SignatureSize]byte]keyAndMessage
+type bySignature map[[ed25519.SignatureSize]byte]keyAndMessage
 
 type keyAndMessage struct {
 	key     cmted.PubKey
@@ -27,26 +28,21 @@ type keyAndMessage struct {
 }
 
 // check reports of each vote whether it is that of the validator in its place. All must be well formed, and of known epochs.
-// A group passes only if each of its signatures would, by the rules of ZIP 215. If it fails, they are checked one by one.
 func (c *checked) check(epochs *chain, votes ...*types.Vote) (genuine []bool) {
-	group, signed := cmted.BatchVerifier{BatchVerifier: ed25519.NewBatchVerifierWithCapacity(len(votes))}, make([]keyAndMessage, len(votes))
 	const usualBytes = 170
-	messages := make([]byte, 0, len(votes)*usualBytes)
+	claims, messages := make([]signatures.Claim, len(votes)), make([]byte, 0, len(votes)*usualBytes)
 	for i, v := range votes {
 		r, start := epochs.at(v.Height), len(messages)
 		messages = appendSignedVote(messages, r.chainID, v)
-		signed[i] = keyAndMessage{r.set.Validators[v.ValidatorIndex].PubKey.(cmted.PubKey), messages[start:]}
-		if err := group.Add(signed[i].key, signed[i].message, v.Signature); err != nil {
-			panic(fmt.Sprintf("a well-formed vote must have a key and a signature of the right sizes: %v", err))
-		}
+		claims[i] = signatures.Claim{Key: r.set.Validators[v.ValidatorIndex].PubKey.Bytes(), Message: messages[start:], Signature: v.Signature}
 	}
-	_, genuine = group.Verify()
+	genuine = signatures.Genuine(claims)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i, v := range votes {
 		if genuine[i] {
-			c.good[[ed25519.SignatureSize]byte(v.Signature)] = signed[i]
+			c.good[[ed25519.SignatureSize]byte(v.Signature)] = keyAndMessage{cmted.PubKey(claims[i].Key), claims[i].Message}
 		}
 	}
 	return genuine
@@ -85,7 +81,7 @@ func (c *checked) age() {
 }
 
 func newChecked() *checked {
-	return &checked{good: signatures{}, older: signatures{}}
+	return &checked{good: bySignature{}, older: bySignature{}}
 }
 
 // lend returns a copy of some validators, with keys that consult c.
