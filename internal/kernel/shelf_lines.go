@@ -117,7 +117,7 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 		h.is.Parked = k.is.Now
 	}
 	h.is.Trouble, h.is.Lacked = why, h.lacked()
-	h.is.Origin.Seen = h.seen(h.waiting[0])
+	h.is.Origin.Seen, h.served = h.seen(h.waiting[0]), nil
 	if why != record.Well {
 		h.noteDowntime(due)
 	}
@@ -205,7 +205,7 @@ func (k *Kernel) rankOf(q *Question) (Rank, certificate.Clock) {
 		return Front, q.Since()
 	}
 	if r := &q.is.Record; r.Position > 0 {
-		if d := k.peekDocket(r.Contract); d.holdsAHolderUp(q) {
+		if d := k.peekDocket(k.folderOf(q)); d.holdsAHolderUp(q) {
 			return Middle, d.HolderSince
 		}
 	}
@@ -220,7 +220,7 @@ func (k *Kernel) holdsOthersUp(q *Question) bool {
 	if r.Stage() > 0 && !q.isHolders() && k.host.Books.AppealsFew(r.Appeals[r.Stage()-1].App, q.payer) {
 		return true
 	}
-	return r.Position > 0 && k.peekDocket(r.Contract).hasOthersBehind(q)
+	return r.Position > 0 && k.peekDocket(k.folderOf(q)).hasOthersBehind(q)
 }
 
 func rearOf(contract string) []byte { return append([]byte(rearTable+contract), 0) }
@@ -423,7 +423,7 @@ func (k *Kernel) rejoin(h *Hearing, t *ticket, spent *work) {
 		q.noteUntried(k.is.Elapsed.Clock, h.is.Trouble)
 		q.is.KeptWaiting, q.is.Stay = q.is.KeptWaiting+k.keptWaiting(q), stay{}
 		if q.is.Record.Held() == nil && q.LinksDue() > h.is.Origin.LinksDue { // An appeal's hearing has one question.
-			h.is.Origin.LinksDue, h.matter.LinksDue, h.served = q.LinksDue(), q.LinksDue(), nil
+			h.is.Origin.LinksDue, h.served = q.LinksDue(), nil
 		}
 		spent.takeUp(q)
 		k.attach(h, q)
