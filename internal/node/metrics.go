@@ -25,6 +25,7 @@ type metrics struct {
 
 	applySeconds, appendSeconds                        prometheus.Histogram
 	batches, skipped, seals, broughtSeals, falseShares prometheus.Counter
+	earlySeals                                         prometheus.Counter
 	final, undetermined                                prometheus.Counter
 	answerSeconds, waitSeconds                         prometheus.Histogram
 	questionTokens                                     prometheus.Histogram
@@ -139,6 +140,7 @@ func newMetrics(n *node) *metrics {
 		scrubs:       counter("scrubs_total", "Times that all the data on disk has been read and found sound."),
 		seals:        counter("seals_total", "Heights sealed."),
 		broughtSeals: counter("brought_seals_total", "Seals that proposers had combined for the others."),
+		earlySeals:   counter("early_seals_total", "Seals that this node had before the blocks that carried them."),
 		falseShares:  counter("false_shares_total", "Times that a validator was blamed for a seal share."),
 		final:        counter("final_total", "Questions that ended final."),
 		undetermined: counter("undetermined_total", "Questions that ended undetermined."),

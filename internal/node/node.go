@@ -12,7 +12,7 @@
 // pruned past that, it fetches a snapshot and starts again from there.
 //
 //	starting        node.go log.go address.go hooks.go
-//	each block      follow.go timetable.go work.go epochs.go checkpoints.go records.go
+//	each block      follow.go timetable.go work.go seals.go epochs.go checkpoints.go records.go
 //	too far behind  rescue.go
 //	when it breaks  damage.go forks.go halt.go
 //	what it serves  serve.go backend.go proofs.go metrics.go commands.go orders.go calls.go
@@ -253,6 +253,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.decideBlocks(ctx, blocks, previews, toKeep) })
 	parts.Go(func() error { n.keepBlocks(toKeep); return nil })
 	parts.Go(func() error { return n.previewBlocks(ctx, previews) })
+	parts.Go(func() error { return n.followSeals(ctx) })
 	parts.Go(func() error { return n.saveCheckpoints(ctx) })
 	parts.Go(func() error { return n.retireRecords(ctx) })
 	parts.Go(func() error { return n.retireGrounds(ctx) })

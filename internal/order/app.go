@@ -185,6 +185,9 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	if rs.Step == cstypes.RoundStepPrevote {
 		a.disk.writeAhead()
 	}
+	if a.cfg.Lasts != nil && rs.LockedBlock != nil {
+		a.cfg.Lasts(uint64(rs.Height - 1))
+	}
 	if lock := a.signer.forgottenLock(); lock != nil && lock.Height == rs.Height {
 		// The notes do not say which majorities consensus was told of, and it may need this one to lock again.
 		expectMajority(rs.Votes, &types.Vote{Type: cmtproto.PrevoteType, Round: lock.Round, BlockID: lock.BlockID})

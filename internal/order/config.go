@@ -91,6 +91,12 @@ type Config struct {
 	// probably be next. Consensus waits for it.
 	Proposed func(Block)
 
+	// CheckSeal, if set, takes what a peer has passed on from [Comet.Flood], or says why that is false. It must answer alike on every node.
+	CheckSeal func(height uint64, seal []byte) error
+	// Lasts, if set, hears that over two thirds have voted for the block after a height. So they have that
+	// height on their disks, and no [Recovery] gives it up. Consensus waits for it.
+	Lasts func(height uint64)
+
 	// Serve, if set, handles a link that a member opened with [Comet.Call]. It
 	// must return once the link is closed.
 	Serve func(*mesh.Link)
@@ -113,6 +119,8 @@ type Config struct {
 	// Select, if set, turns the entries that this validator is about to
 	// propose into those that it does propose.
 	Select func(entries [][]byte) [][]byte
+	// PassSeal, if set, turns a seal that this validator is about to pass on into what it does pass on, if anything.
+	PassSeal func(seal []byte) []byte
 }
 
 // A Watcher hears what it takes to explain slow blocks. Consensus waits for it.

@@ -41,6 +41,7 @@ const (
 	kindTally                    // a kindVotes under the signature of its round's proposer; see teller.go
 	kindPing                     // asks for a kindPong; see distance.go
 	kindPong
+	kindSeal // of the height given; see beside.go
 )
 
 // A position is a round of a height.
@@ -88,6 +89,7 @@ func gossipLimits(numbers int) limits {
 		kindStatus: 1, kindPull: len(stripe{}), kindSupply: len(stripe{}), kindWhole: 0, kindWant: 0, kindServed: 0, kindPruned: 0, kindPing: 0, kindPong: 0,
 		kindProposal: maxSignedBytes, kindVote: maxSignedBytes, kindPolka: majorityBytes, kindCommit: majorityBytes,
 		kindVotes: choiceBytes + numbers*rowBytes, kindTally: ed25519.SignatureSize + choiceBytes + numbers*rowBytes,
+		kindSeal: MaxSealBytes,
 		kindPart: maxPartBytes, kindDecided: maxDecidedBytes, kindDemand: demandHeaderBytes + maxDemanded,
 	}
 }

@@ -33,6 +33,7 @@ type gossip struct {
 	passing sync.Mutex
 	// checkingDemand keeps links that bring the same demands at once from each checking them.
 	checkingDemand sync.Mutex
+	flooded        flooded
 
 	// Consensus takes mu while holding its own lock, so never call it under mu.
 	mu             sync.Mutex

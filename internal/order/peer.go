@@ -192,6 +192,8 @@ func (g *gossip) receive(p *peer, f frame) (news bool, err error) {
 		return g.admitPart(p, f)
 	case kindPolka, kindCommit:
 		return g.admitMajority(p, f)
+	case kindSeal:
+		return g.admitSeal(p, f)
 	case kindDemand:
 		return g.admitDemand(p, f)
 	default:

@@ -37,11 +37,10 @@ type Seal struct {
 //
 // A Collector is not safe for concurrent use.
 type Collector struct {
-	network record.Network
-	key     bls.G2Affine
-	group   *holders
-	state   collected
-	brought []record.Share // by this block
+	*Verifier // whose checks of flooded seals spare those of the same seals in blocks
+	group     *holders
+	state     collected
+	brought   []record.Share // by this block
 }
 
 // collected is all that a collector remembers.
@@ -60,11 +59,11 @@ type waiting struct {
 
 // NewCollector returns a collector that awaits no height yet.
 func NewCollector(network record.Network, group Group) (*Collector, error) {
-	c := &Collector{network: network}
-	var err error
-	if c.key, err = group.Key.point(); err != nil {
+	verifier, err := NewVerifier(network, group.Key)
+	if err != nil {
 		return nil, err
 	}
+	c := &Collector{Verifier: verifier}
 	if err := c.Rekey(group); err != nil {
 		return nil, err
 	}
@@ -158,14 +157,13 @@ func (c *Collector) Combine(block uint64, known ...Seal) (seals []Seal, blamed [
 
 // trySeal takes the seal that was brought, or else combines the first majority of shares.
 func (c *Collector) trySeal(w *waiting, group *holders) (_ Signature, ok bool) {
-	signed := message(c.network, w.Height, w.Root)
 	if i := slices.IndexFunc(c.brought, func(s record.Share) bool { return s.Height == w.Height }); i >= 0 {
-		if signature, ok := decompress(signatureIn(c.brought[i])); ok && signs(&signature, &signed, &c.key) {
-			return signature.Bytes(), true
+		if brought := signatureIn(c.brought[i]); c.sealed(SignedRoot{w.Height, w.Root, brought}) {
+			return brought, true
 		}
 	}
 	signature, ok := w.combine(Threshold(group.size))
-	return signature.Bytes(), ok && signs(&signature, &signed, &c.key)
+	return signature.Bytes(), ok && c.sealed(SignedRoot{w.Height, w.Root, signature.Bytes()})
 }
 
 // combine interpolates the first so many shares, if they are points.

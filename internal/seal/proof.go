@@ -70,13 +70,7 @@ func (p Proof) Root() (record.Digest, error) {
 type Verifier struct {
 	network record.Network
 	key     bls.G2Affine
-	checked *lru.Cache[signedRoot, func() bool]
-}
-
-type signedRoot struct {
-	height    uint64
-	root      record.Digest
-	signature Signature
+	checked *lru.Cache[SignedRoot, func() bool]
 }
 
 // NewVerifier returns a verifier for the network that has this key.
@@ -85,7 +79,7 @@ func NewVerifier(network record.Network, key PublicKey) (*Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	checked, err := lru.New[signedRoot, func() bool](recentSeals)
+	checked, err := lru.New[SignedRoot, func() bool](recentSeals)
 	return &Verifier{network, point, checked}, err
 }
 
@@ -96,7 +90,7 @@ func (v *Verifier) Verify(p Proof) (record.Statement, error) {
 	if err != nil {
 		return record.Statement{}, err
 	}
-	if len(p.Signature) != len(Signature{}) || !v.sealed(signedRoot{p.Height, root, Signature(p.Signature)}) {
+	if len(p.Signature) != len(Signature{}) || !v.sealed(SignedRoot{p.Height, root, Signature(p.Signature)}) {
 		return record.Statement{}, fmt.Errorf("%w: its seal does not cover its statement", ErrBadProof)
 	}
 	var statement record.Statement
@@ -107,14 +101,14 @@ func (v *Verifier) Verify(p Proof) (record.Statement, error) {
 }
 
 // sealed shares one check among callers, since a height's proofs arrive together.
-func (v *Verifier) sealed(s signedRoot) bool {
+func (v *Verifier) sealed(s SignedRoot) bool {
 	if check, ok := v.checked.Get(s); ok {
 		return check()
 	}
 	check := sync.OnceValue(func() bool {
-		signature, ok := decompress(s.signature)
-		signed := message(v.network, s.height, s.root)
-		return ok && signs(&signature, &signed, &v.key)
+		signature, ok := decompress(s.Signature)
+		signed := message(v.network, s.Height, s.Root)
+		return ok && signature.Bytes() == s.Signature && signs(&signature, &signed, &v.key) // A second encoding would be a second seed.
 	})
 	if earlier, ok, _ := v.checked.PeekOrAdd(s, check); ok {
 		return earlier()

@@ -118,7 +118,7 @@ type sealedResult struct{ height, seq uint64 }
 
 // lastSealedResult returns its seq, or 0. Every stream asks after every block, so it is looked up only once for each seal.
 func (r *Replica) lastSealedResult() (uint64, error) {
-	sealed, err := r.stored().LastSealed()
+	sealed, err := r.lastProved()
 	if err != nil || sealed == 0 {
 		return 0, err
 	}
@@ -149,7 +149,7 @@ func (r *Replica) resultBefore(next uint64) (seq uint64, err error) {
 // block until another is known to follow, since a recovery could give it up before then.
 func (r *Replica) Notices(ended, height uint64, visit func(ended, height uint64, notices []record.Notice) bool) error {
 	newest := r.Now().Height
-	sealed, err := r.stored().LastSealed()
+	sealed, err := r.lastProved()
 	if err != nil {
 		return err
 	}
@@ -272,7 +272,7 @@ func (p *prover) prove(height uint64, leaf int, statement []byte) (*seal.Proof, 
 	if p.tree != nil && height == p.height {
 		return new(p.tree.Prove(height, p.signature, leaf, statement)), nil
 	}
-	signature, err := p.from.Seal(height)
+	signature, err := p.replica.sealOf(p.from, height)
 	if err != nil || signature == nil {
 		return nil, err
 	}

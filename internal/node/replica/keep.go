@@ -2,6 +2,7 @@ package replica
 
 import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store"
 )
 
@@ -13,9 +14,10 @@ type Decision struct {
 	Applied
 
 	leaves   *statements
-	replayed bool   // the store has it already
-	receipts []int  // the leaf of each reply that took its request
-	draft    *draft // whose statement is under its root
+	replayed bool          // the store has it already
+	receipts []int         // the leaf of each reply that took its request
+	draft    *draft        // whose statement is under its root
+	unsealed []record.Link // once it has been decided
 	kept     chan struct{}
 	ids      *store.IDSum // see [pending]
 }
@@ -56,6 +58,8 @@ func (r *Replica) Keep(d *Decision) (Applied, error) {
 		return Applied{}, err
 	}
 	r.waiters.notify(d.Applied, d.receipts)
+	r.early.keep(d)
+	r.serveEarly()
 	applied := d.Applied
 	applied.Checkpoint, err = r.sealedCheckpoint(d.leaves.block.Seals)
 	if d.draft != nil {

@@ -8,7 +8,7 @@
 //	before a block  inspect.go rehearse.go responses.go replay.go
 //	deciding it     replica.go lobby.go statements.go epoch.go jam.go closed.go
 //	keeping it      keep.go checkpoint.go
-//	readers         archive.go wait.go
+//	readers         archive.go wait.go early.go
 //	checking it     scrub.go fork.go
 package replica
 
@@ -52,6 +52,7 @@ type Replica struct {
 	lastSealed atomic.Pointer[sealedResult]
 	trees      *lru.Cache[uint64, *seal.Tree]
 	waiters    *waiters
+	early      early
 	register   *register.Register
 
 	ended, logBytes atomic.Uint64 // since the genesis
@@ -123,9 +124,8 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 	if r.collector, err = seal.NewCollector(network, genesis.Seal); err != nil {
 		return nil, fmt.Errorf("the genesis: %w", err)
 	}
-	if r.verifier, err = seal.NewVerifier(network, genesis.Seal.Key); err != nil {
-		return nil, fmt.Errorf("the genesis: %w", err)
-	}
+	r.verifier, r.Forerunner.Combined = r.collector.Verifier, r.onCombined
+	r.early.heights, r.early.news = map[uint64]*earlyHeight{}, make(chan struct{}, 1)
 	saved, err := s.Checkpoint()
 	switch {
 	case err != nil:
@@ -194,7 +194,9 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 	}
 	if d.Sign != nil {
 		r.Listener.Rooted(*d.Sign)
+		r.noteEarly(block.Height, func(h *earlyHeight) { h.root = &d.Sign.Root })
 	}
+	d.unsealed = r.collector.Unsealed()
 	r.learn(block.Height, r.lobby.prechecks)
 	r.lobby = next
 	r.due = r.taken == nil && !jammed && r.checkpointDue(before, d.Effects.Now)

@@ -56,13 +56,16 @@ type waiters struct {
 	requests  switchboard[record.Digest, reply]
 	heights   switchboard[uint64, struct{}] // as they are sealed
 	history   switchboard[struct{}, struct{}]
-	unsealed  map[uint64]unsealed // since this process started; only for notify
-	quiet     bool                // the last block had no notices; likewise
+
+	mu       sync.Mutex
+	unsealed map[uint64]*unsealed // by the log, since this process started
+	quiet    bool                 // the last block had no notices
 }
 
 type unsealed struct {
 	sealed chan struct{}
 	ended  []record.QuestionID
+	told   bool // its seal has come, if only beside the log
 }
 
 type reply struct {
@@ -73,32 +76,54 @@ type reply struct {
 	sealed  <-chan struct{}
 }
 
-func newWaiters() *waiters { return &waiters{unsealed: map[uint64]unsealed{}} }
+func newWaiters() *waiters { return &waiters{unsealed: map[uint64]*unsealed{}} }
+
+// notifySealed says that heights have their seals ahead of the log.
+func (w *waiters) notifySealed(heights []uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, height := range heights {
+		if w.unsealed[height] != nil { // or the log has just brought it too
+			w.tellSealed(height)
+		}
+	}
+}
+
+// tellSealed wakes those who wait for a height's seal, once. The caller holds mu.
+func (w *waiters) tellSealed(number uint64) {
+	height := w.unsealed[number]
+	if height != nil && height.told {
+		return
+	}
+	w.heights.tell(number, struct{}{})
+	if height == nil || len(height.ended) > 0 {
+		w.history.broadcast(struct{}{})
+	}
+	if height == nil { // it came with the checkpoint
+		w.questions.broadcast(struct{}{})
+		return
+	}
+	height.told = true
+	close(height.sealed)
+	for _, id := range height.ended {
+		w.questions.tell(id, struct{}{})
+	}
+}
 
 // notify is given the leaf of each reply that took its request.
 func (w *waiters) notify(a Applied, receipts []int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	for _, s := range a.Block.Seals {
-		w.heights.tell(s.Height, struct{}{})
-		height, known := w.unsealed[s.Height]
-		if !known || len(height.ended) > 0 {
-			w.history.broadcast(struct{}{})
-		}
-		if !known { // it came with the checkpoint
-			w.questions.broadcast(struct{}{})
-			continue
-		}
+		w.tellSealed(s.Height)
 		delete(w.unsealed, s.Height)
-		close(height.sealed)
-		for _, id := range height.ended {
-			w.questions.tell(id, struct{}{})
-		}
 	}
 
 	if !w.quiet {
 		w.history.broadcast(struct{}{})
 	}
 	w.quiet = len(a.Effects.Notices) == 0
-	height := unsealed{sealed: make(chan struct{})}
+	height := &unsealed{sealed: make(chan struct{})}
 	for _, q := range a.Effects.Ended {
 		height.ended = append(height.ended, q.ID)
 	}
