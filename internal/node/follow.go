@@ -101,11 +101,13 @@ type decided struct {
 func (n *node) decideBlocks(ctx context.Context, blocks, previews <-chan *replica.Block, toKeep chan<- decided) error {
 	defer close(toKeep)
 	for {
-		idle := previews
+		idle, drawing := previews, n.drawing
 		if len(blocks) > 0 {
-			idle = nil
+			idle, drawing = nil, nil
 		}
 		select {
+		case s := <-drawing:
+			n.foreseeDraws(s)
 		case block := <-idle:
 			n.replica.Rehearse(block)
 		case block := <-blocks:

@@ -99,6 +99,7 @@ type node struct {
 
 	signed      func()                    // lets the outbox go on, once the block being applied has its share
 	proposals   chan order.Block          // the latest
+	drawing     chan seal.SignedRoot      // that have come ahead of the log
 	checkpoints chan *replica.Checkpoint  // to be saved
 	working     atomic.Pointer[time.Time] // when it last took a block's duties; nil while it is behind
 }
@@ -153,6 +154,7 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 func newNode(h *home.Home, hooks Hooks, logger *slog.Logger) *node {
 	n := &node{
 		home: h, hooks: hooks, logger: logger, signed: func() {}, suspicions: make(chan error, 1),
+		drawing:   make(chan seal.SignedRoot, sealsAhead),
 		proposals: make(chan order.Block, 1), checkpoints: make(chan *replica.Checkpoint, 1), forked: make(chan struct{}),
 	}
 	n.keeper, n.accessLog = n.newKeeper(), accesslog.New(h.AccessLogFile(), accessLogBytes)

@@ -1,6 +1,14 @@
 package node
 
-import "context"
+import (
+	"context"
+
+	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/seal"
+)
+
+// sealsAhead may wait for the hall to look at their draws.
+const sealsAhead = 4
 
 // followSeals acts on the seals that come ahead of the log, whether this node has combined them or a peer has passed them on.
 func (n *node) followSeals(ctx context.Context) error {
@@ -13,6 +21,15 @@ func (n *node) followSeals(ctx context.Context) error {
 		for _, s := range n.replica.EarlySeals() {
 			n.log.Flood(s.Height, s.Bytes())
 			n.metrics.earlySeals.Inc()
+			select {
+			case n.drawing <- s:
+			default: // The hall is behind, and will have the seal from the log.
+			}
 		}
 	}
+}
+
+// foreseeDraws has this validator begin on the seats that a seal gives it. It belongs to the goroutine that applies blocks.
+func (n *node) foreseeDraws(s seal.SignedRoot) {
+	n.replica.Read(func(h *hall.Hall) { n.foresee(h.ForeseeDraws(s.Height, s.Signature.Seed())) })
 }
