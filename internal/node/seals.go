@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
@@ -31,5 +32,7 @@ func (n *node) followSeals(ctx context.Context) error {
 
 // foreseeDraws has this validator begin on the seats that a seal gives it. It belongs to the goroutine that applies blocks.
 func (n *node) foreseeDraws(s seal.SignedRoot) {
-	n.replica.Read(func(h *hall.Hall) { n.foresee(h.ForeseeDraws(s.Height, s.Signature.Seed())) })
+	var duties []kernel.Duty
+	n.replica.Read(func(h *hall.Hall) { duties = h.ForeseeDraws(s.Height, s.Signature.Seed()) })
+	n.foresee(duties)
 }
