@@ -50,7 +50,7 @@ func TestASealForetellsItsFirstCallsAndChangesNothing(t *testing.T) {
 					began[d.Hearing] = b.now.Height
 				}
 				if d.Kind == kernel.Sit && began[d.Hearing] == b.now.Height {
-					called, both = called+1, both+bit(foreseen[seatOf(d)])
+					called, both = called+1, both+int(bit(foreseen[seatOf(d)]))
 				}
 			}
 		}

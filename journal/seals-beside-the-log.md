@@ -1,0 +1,39 @@
+# Seals travel beside the log, and are served once their block lasts
+
+**Problem.** A seal exists as soon as the next proposer has over half of the shares. Nodes learned of it only when that proposer's block had been spread, voted on
+twice, applied and stored. Every receipt, every result and the first call of every hearing waited for that. Among 400 real validators, 1.7 of a receipt's 4.5 blocks were its seal.
+
+**Choice.** Whoever combines a seal floods it at once (`order/beside.go`). The hall and the store still take seals from the log alone, so all nodes draw in the same block, and blame the same
+false shares. Two things use the flooded one: seats begin to read on it (`steering/early.go`), and readers get proofs from it (`replica/early.go`).
+
+## When a proof may be served
+
+We first meant to serve a proof as soon as its seal arrived. That breaks "final is final". A seal shows that over half of the validators have applied its block. A recovery counts on a third of the
+disks, so all of that half may be lost, and the block given up. The old way was safe for a reason that nobody had written down: the block that carried the seal had the votes of over two thirds, and each of them had the sealed block on its disk.
+`Frontier`, by which a node hears of revocations without a block, rests on the same fact.
+
+| what would show that two thirds hold the block | why not |
+|---|---|
+| the sum of two thirds of the shares | any 201 shares of 400 give all the others by interpolation, so it shows no more than the seal |
+| the signatures of two thirds of the batches | 17 kB in each flood, and 267 more signatures for each node to check |
+| a threshold of two thirds | a third who withhold their shares, and one honest node that is down, would stop all seals |
+| a recovery that keeps locked blocks | the batches in such a block are signed for the old history, so its results would differ |
+| **two thirds of the prevotes for the next block** | chosen. They exist already, and a node has them when it locks |
+
+So a proof saves the precommits, the write of the next block, and the time to apply and keep that. It also saves a whole block whenever the proposer has not waited for the shares.
+Draws need no such care, since a seat that has read in vain has lost only a reading.
+
+The upgrade's test of a quiet stop assumes that the shares of every served seal are on the log. That holds for the formats that it reads. An upgrade from format 7 must ask that the network was closed.
+
+## What a forged seal costs
+
+The flood carries the root with the signature, so any node can check it before it has applied the block, and a false one is junk by anyone's reckoning. Its sender is banned for a minute.
+Without the root, a slow node would have held the flood up, and a node whose state had diverged would have banned all its peers. A node checks one true seal for each height. That check also serves for the same seal
+in the next block, so the flood adds no pairing. A true seal of another root, as from a history that a recovery gave up, is passed on and not used.
+
+The key is the same in every epoch, so a change of validators needs no rule here.
+
+## What it gains
+
+In `sim`, on a quarter of the peak among 100 with a step of 0.6 s (seed 12, one run each), the early start takes the median wait from 11.22 s to 11.03 s, and the p99 from 19.61 s to 19.42 s.
+Fetches rise by 1.4%, and pages and seats do not change. The simulator gives proofs no gain, since it never charged them the time to apply the next block.
