@@ -28,7 +28,7 @@ func (k *Kernel) Drawing(height uint64, seed record.Digest, seats int) func(yiel
 				continue
 			}
 			drawn = *h
-			drawn.is.Record.Draw, drawn.matter.Draw, drawn.order = draw, draw, order
+			drawn.is.Record.Draw, drawn.order, drawn.isDrawn = draw, order, true
 			if !yield(&drawn) {
 				return
 			}
@@ -49,7 +49,7 @@ func (k *Kernel) Calling(h *Hearing, seats, spare int, urgent bool) (duties []Du
 		if !k.host.Serves(v) {
 			continue
 		} else if m == nil {
-			m = h.copyMatter()
+			m = h.describe()
 		}
 		duties = append(duties, Duty{Kind: Sit, To: v, Matter: m, Payer: payer, Guests: h.is.Guests, Spare: seat >= spare, Urgent: urgent})
 	}
