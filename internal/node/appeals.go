@@ -70,7 +70,7 @@ func (n *node) foreseeAppeals(ctx context.Context) {
 			if told {
 				foreseen.Add(id, struct{}{})
 			}
-			n.metrics.foreseenAppeals.Add(float64(len(duties)))
+			n.metrics.earlyAppeals.Add(float64(len(duties)))
 			n.foresee(duties)
 		case <-ctx.Done():
 			return

@@ -113,6 +113,7 @@ type validators map[record.Validator]bool
 
 // An aftermath is what the log has after the checkpoint. A node that is killed loses what it had lately
 // stored. But nothing is acknowledged or final without a seal, and the shares of every seal are on the log.
+// That holds up to format 6. Later ones also serve seals that were flooded, so an upgrade from those must ask that the network was closed.
 type aftermath struct {
 	*source
 	network  record.Network
