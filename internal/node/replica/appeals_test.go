@@ -10,8 +10,7 @@ import (
 )
 
 func TestOnlyAnAppealThatTheLogWouldTakeIsForeseen(t *testing.T) {
-	s := newStory(t).patient(time.Hour)
-	s.genesis.Hall.Applications[0].Allowance = 10
+	s := newStory(t).patient(5 * time.Second)
 	s.Replica = s.open(s.disk)
 	s.found()
 	s.block(s.carry(s.ask("k")))
