@@ -24,6 +24,17 @@ func (c *Case) Edges() (edges []int64) {
 	return slices.Compact(edges)
 }
 
+// IsDayTooWide reports whether a beginning is known only by its day, and a closer date is worth reading more pages for.
+// That is so if the terms change within the day. It is also so if the day has no zone, for the sake of the policies that share a hearing.
+func (c *Case) IsDayTooWide(s Span) bool {
+	const longestZonedDay = 25 * time.Hour
+	if s.First == s.Last || s.Vague() {
+		return false
+	}
+	isWithin := func(edge int64) bool { return s.First < edge && edge <= s.Last }
+	return time.Duration(s.Last-s.First)*time.Second > longestZonedDay || slices.ContainsFunc(c.Edges(), isWithin)
+}
+
 // FirstBeginningFrom returns the earliest beginning that is not before a moment. If the template is [Template.Zoned], the terms give the zone.
 func (t *Template) FirstBeginningFrom(terms *Terms, moment time.Time) int64 {
 	if !t.Zoned() {

@@ -223,6 +223,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [VAGUE7](VAGUE7-never-before-against-the-sites.md): an undated follow-up pays a market on an event from before its opening
 - [VAGUE8](VAGUE8-a-change-with-no-offset-is-lost.md): a change that states no offset is lost
 - [VAGUE9](VAGUE9-a-plain-day-hides-a-closer-date.md): a follow-up that gives a plain day hides a closer date
+- [VAGUE10](VAGUE10-a-shared-hearing-keeps-a-zoned-day.md): a shared hearing does not look behind a day that has its zone
 - [PERIOD1](PERIOD1-a-minority-dates-it-inside.md): a minority of the sites close a market on Yes, by dating its event just inside the period
 - [QUAKE1](QUAKE1-an-unreviewed-shock-delays-another.md): a shock that awaits review delays the payment for a weaker one that has been reviewed
 - [SITEMAP1](SITEMAP1-a-large-index-is-never-silent.md): a site that has only an index of over twelve sitemaps never gives a deadline's No

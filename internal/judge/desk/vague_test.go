@@ -59,7 +59,7 @@ type telling struct {
 	published, changed string
 	aside              string // what a model makes of a reader's post beside the article, if there is one
 	isOnlyAside        bool
-	quote, reply       string
+	text, quote, reply string
 }
 
 func (p telling) on(sites ...string) (pages []telling) {
@@ -72,7 +72,7 @@ func (p telling) on(sites ...string) (pages []telling) {
 func (p telling) twice() []telling { return p.on("times", "tribune") }
 
 func (p telling) markup() string {
-	head, own, aside := "", gale, ""
+	head, own, aside := "", cmp.Or(p.text, gale), ""
 	if p.published != noDate {
 		head = fmt.Sprintf(`<meta property="article:published_time" content=%q>`, cmp.Or(p.published, early))
 	}
@@ -264,9 +264,34 @@ func TestAReportWithNoTimeDecidesNoPeriodAgainstOneThatHas(t *testing.T) {
 
 // The closure began on the cover's first day, in New York. The follow-ups name that day, and no place.
 func TestAPlainDayHidesNoCloserDate(t *testing.T) {
-	known.Bug(t, "VAGUE9", "it stays open")
-	pages := append(telling{when: "2020-03-10 -04:00"}.twice(), telling{when: "2020-03-10", published: afterClose}.twice()...)
-	if got := resultOf(t, agreeingCover, pages); got != pays {
+	t.Parallel()
+	const between = "2020-03-25T09:00:00Z"
+	followUp, first := telling{when: "2020-03-10", published: afterClose}, telling{when: "2020-03-10 -04:00"}
+	atNine := telling{when: "2020-03-10T09:00:00Z", text: gale + " That was at 09:00 UTC."}
+	story := func(pages ...telling) (all []telling) {
+		for _, p := range pages {
+			all = append(all, p.twice()...)
+		}
+		return all
+	}
+	tell(t, agreeingCover, map[string]vagueStory{
+		"the first article names the place": {story(first, followUp), pays},
+		"or the hour":                       {story(atNine, followUp), pays},
+		"behind two follow-ups":             {story(first, telling{when: followUp.when, published: between}, followUp), pays},
+		"the closure had not ended then":    {story(telling{when: first.when, hours: "20"}, followUp), pays},
+		"its figure has been corrected":     {story(first, telling{when: followUp.when, hours: "31", published: afterClose}), denies},
+		"it gave another day":               {story(telling{when: theDay}, followUp), staysOpen},
+		"its date was corrected in between": {story(first, telling{when: "2020-03-09 -04:00", published: between}, followUp), staysOpen},
+		"it was withdrawn in between":       {story(first, telling{reply: `"disputed"`, published: between}, followUp), staysOpen},
+		"only one site had it":              {append(first.on("times"), followUp.twice()...), staysOpen},
+	})
+}
+
+// The hearing is another policy's. This one's cover begins at 4:00 on the day that the follow-ups give.
+func TestADayWithAZoneHidesNoHourFromAPolicyThatSharesTheHearing(t *testing.T) {
+	known.Bug(t, "VAGUE10", "it stays open")
+	first := telling{when: "2020-03-10T09:00:00Z", text: gale + " That was at 09:00 UTC."}
+	if got := resultOf(t, agreeingCover, append(first.twice(), telling{when: "2020-03-10 +00:00", published: afterClose}.twice()...)); got != pays {
 		t.Errorf("it %s", got)
 	}
 }
