@@ -77,4 +77,4 @@ After those fixes, each of the four rules passed on its 1,000 usual lives and on
 
 Run them with `TALLYHALL_LONG=1 go test ./internal/accounts -run 'TestHindsight/(watch|hidden)' -hindsight.new -hindsight.n 2000`.
 
-**What is left.** If a source gives only its greatest loss, and dates that vaguely, a lesser loss within the same span stays hidden. The source gives the same answer for every part of the span.
+A vaguely dated loss gave no place to cut at, and so hid lesser ones. The watch now halves such a stretch: see [LIFE8](bugs/LIFE8-a-vague-loss-hides-a-lesser-one.md).

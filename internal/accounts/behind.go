@@ -12,6 +12,8 @@ import (
 // Some sources give only the greatest of several losses, and a lesser one may count too: two that are each within the hours
 // of the greatest can be apart from each other. So a watch cuts the time around its finding at each loss that it knows, and wherever
 // other terms apply, and asks about each stretch. A known loss can then hide nothing outside its own stretch.
+//
+// A vaguely dated loss gives no place to cut at. So the watch halves a stretch that holds one, until it has that loss alone.
 
 const (
 	// mostSifting bounds the ledger's steps in finding stretches that need no claim, which can grow as the square of
@@ -21,25 +23,22 @@ const (
 	pairWork = 10 * time.Nanosecond
 )
 
-// A stretch is some beginnings, all under the same terms, with the args of a claim that asks about those alone.
-type stretch struct {
-	contract.Span
-	args []byte
-}
-
-type stretches []stretch // in order
+// stretches are spans of beginnings, in order. Each is all under the same terms.
+type stretches []contract.Span
 
 // from returns the index of the first that lasts until some beginning, or their number.
 func (all stretches) from(began int64) int {
-	i, _ := slices.BinarySearchFunc(all, began, func(s stretch, began int64) int { return cmp.Compare(s.Last, began) })
+	i, _ := slices.BinarySearchFunc(all, began, func(s contract.Span, began int64) int { return cmp.Compare(s.Last, began) })
 	return i
 }
 
 // A round asks about each stretch in turn. It goes forward in time, since an earlier loss can lend its terms to a later one, and leaves a feed sooner.
 type round struct {
 	_           struct{} `cbor:",toarray"`
-	Asked, Next int64    // where the stretch of the last claim began, and where the next is to
+	Asked, Next int64    // the first beginning that the last claim asked about, and the first that the next is to
 	HasMore     bool     // it has a further claim before the next rest
+	VagueBefore int64    // a vaguely dated loss began from Next on, and before this. It means nothing once Next has reached it
+	AfterVague  int64    // the next beginning after the last at which such a loss was found alone
 }
 
 func (p *pass) claimsBehind(m *member, found prospect) bool {
@@ -51,13 +50,55 @@ func (p *pass) claimsBehind(m *member, found prospect) bool {
 		m.Behind.Misses = 0
 	}
 	if !m.Round.HasMore || next == len(found.behind) {
-		if next = 0; !isNew && !p.hasRested(m.Behind) {
+		if !isNew && !p.hasRested(m.Behind) {
 			return false
 		}
+		next, m.Round = 0, round{Next: found.behind[0].First}
 	}
-	s := found.behind[next]
-	m.Round = round{Asked: s.First, Next: s.Last + 1, HasMore: next+1 < len(found.behind)}
+	r, s := &m.Round, found.behind[next]
+	r.Asked, r.Next = max(s.First, r.Next), s.Last+1
+	if r.Asked < r.VagueBefore && r.VagueBefore != 0 {
+		r.Next = min(r.Next, found.asCase.Template().RoundUp(r.Asked+(r.VagueBefore-r.Asked+1)/2))
+	}
+	r.HasMore = next+1 < len(found.behind) || r.Next <= s.Last
 	return true
+}
+
+// followBehind takes the answer to a claim behind a finding, and whether that is a new loss.
+func (m *member) followBehind(asCase *contract.Case, found contract.Ruled, isNew bool) {
+	if isNew {
+		m.Behind.Misses = 0
+	}
+	// A day that adds nothing to the ledger leaves no cut there, so it goes on hiding the rest of its stretch.
+	began, asked := found.Began, contract.Span{First: m.Round.Asked, Last: m.Round.Next - 1}
+	hidesRest := began.First < began.Last && !isNew && !began.Holds(asked, asCase.Template().IncidentAt(0).Tolerance)
+	if (began.Vague() || hidesRest) && len(asCase.Behind(found.Shown).Rulings) > 0 {
+		m.Round.foundVague(asCase.Template(), began)
+	} else if isNew {
+		m.Round.askAgain()
+	}
+}
+
+// args returns those of the round's last claim.
+func (r *round) args(asCase *contract.Case) []byte {
+	return asCase.Template().SpanArgs(asCase.MomentOf(r.Asked), asCase.MomentOf(r.Next))
+}
+
+// askAgain goes back over the last claim's stretch, in which its answer may hide other losses.
+func (r *round) askAgain() { r.Next, r.HasMore = r.Asked, true }
+
+// foundVague takes a vaguely dated answer to the last claim. If the source gives such a loss for two moments running,
+// it cannot place the loss any better itself. It would give the same for every part of that span, so the round passes over them.
+func (r *round) foundVague(template *contract.Template, began contract.Span) {
+	if template.RoundUp(r.Asked+1) < r.Next {
+		r.VagueBefore = r.Next
+		r.askAgain()
+		return
+	}
+	if r.Asked == r.AfterVague {
+		r.Next = max(r.Next, template.RoundUp(began.Last+1))
+	}
+	r.VagueBefore, r.AfterVague = 0, r.Next
 }
 
 // lookBehind gives a prospect the stretches in which its finding may hide a loss that the policy's ledger lacks.
@@ -79,14 +120,14 @@ func (b *Books) lookBehind(c *Contract, ask *Ask, answer contract.Answer, p *pro
 	known := o.Near(hidden.First, hidden.Last)
 	now, cuts := asCase.LastBeginningBy(time.UnixMilli(b.Now.Unix)), o.cuts(template, hidden, began, known)
 	p.work += time.Duration(len(cuts)*len(known)) * pairWork
-	p.sought = contract.Span{First: min(began.First, now), Last: min(began.First, now)}
+	p.asCase, p.sought = asCase, contract.Span{First: min(began.First, now), Last: min(began.First, now)}
 	for i := 0; i+1 < len(cuts); i++ {
 		s := contract.Span{First: cuts[i], Last: cuts[i+1] - 1}
 		if greatest.Lo, greatest.Hi = s.First, s.First; o.Steps() < mostSifting && !slices.ContainsFunc(o.EntriesOf(greatest), o.mayBeHidden) {
 			continue
 		}
 		if s.First <= now {
-			p.behind = append(p.behind, stretch{s, template.SpanArgs(asCase.MomentOf(s.First), asCase.MomentOf(s.Last+1))})
+			p.behind = append(p.behind, s)
 		}
 		for _, start := range o.freshStarts(s, known) {
 			if start <= now {

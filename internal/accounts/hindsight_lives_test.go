@@ -10,19 +10,20 @@ import (
 
 // A life is one policy, and all that happens to it. The zero of each field is its plainest value.
 type life struct {
-	Pays   string // "" for once per incident, "once", or "undated" for every time
-	Settle string // "", "half", "excess" for each incident, an aggregate "deductible", or "both" that and half
-	Vague  bool   // the pages give only the day
-	Zone   string // in which their days are, if the policy says
-	Differ bool   // one site has each loss begin two hours sooner, and a little greater
-	Rolls  bool   // a loss leaves the pages after a week, in the rules that allow for that
-	Edited bool   // pages are changed long after a loss, so a span that they give runs on past it
-	Null   bool   // its params are null
-	Window int    // hours until a claim is final
-	Limit  int
-	Until  int
-	Wait   int
-	Steps  []step
+	Pays    string // "" for once per incident, "once", or "undated" for every time
+	Settle  string // "", "half", "excess" for each incident, an aggregate "deductible", or "both" that and half
+	Vague   bool   // the pages give only the day
+	Zone    string // in which their days are, if the policy says
+	Differ  bool   // one site has each loss begin two hours sooner, and a little greater
+	Rolls   bool   // a loss leaves the pages after a week, in the rules that allow for that
+	Edited  bool   // pages are changed long after a loss, so a span that they give runs on past it
+	Blurred bool   // its sources do not know where in such a span a loss began, and give it for every part
+	Null    bool   // its params are null
+	Window  int    // hours until a claim is final
+	Limit   int
+	Until   int
+	Wait    int
+	Steps   []step
 }
 
 // A step happens at an hour. Those of one hour share a block, and a loss begins half an hour before it.

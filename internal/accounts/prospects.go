@@ -12,11 +12,12 @@ type prospect struct {
 	incident contract.Incident
 	began    contract.Span // by the finding, if the policy pays by the incident
 	award    int64
-	due      bool          // it would add to the policy's ledger, bring more than the policy has had, or close a market
-	behind   stretches     // if not, where the finding may hide a loss
-	sought   contract.Span // from the finding's beginning to the latest fresh start among those
-	changes  time.Time     // when that may be otherwise; zero if never
-	work     time.Duration // that it took to find
+	due      bool           // it would add to the policy's ledger, bring more than the policy has had, or close a market
+	behind   stretches      // if not, where the finding may hide a loss
+	asCase   *contract.Case // that found those
+	sought   contract.Span  // from the finding's beginning to the latest fresh start among those
+	changes  time.Time      // when that may be otherwise; zero if never
+	work     time.Duration  // that it took to find
 
 	// In a plain prospect, the award for the incident is all that can be due, whatever the policy's state and ledger, and for good.
 	plain bool

@@ -79,8 +79,8 @@ func (b *Books) Stands(ask *Ask, found contract.Ruled) {
 		b.put(standingKey(ask, found.Began.First), standing{Entries: entries})
 	}
 	if own, m := b.claimant(ask); m != nil && !m.isContent(ask.Case, found) {
-		if m.IsBehind && len(entries) > 0 { // That loss may hide others in the same stretch.
-			m.Round.Next, m.Round.HasMore, m.Behind.Misses = m.Round.Asked, true, 0
+		if m.IsBehind {
+			m.followBehind(ask.Case, found, len(entries) > 0)
 		}
 		b.endClaim(own, m, answered)
 	}
