@@ -50,6 +50,7 @@ type step struct {
 	Feed        string // true; dead, which has nothing; own, the payer's, which may invent some; or other, which has the losses of another place
 	Earlier     string
 	Mirror      int  // makes each change differ from the last
+	Stays       bool // a move leaves the mirror as it is, and so the sources
 	Agreed      bool // the claimant consents, which it does only to another mirror of the same pages
 }
 
@@ -59,7 +60,7 @@ func (s step) changes() bool {
 
 // isIdle reports whether a change leaves the terms as they are: it sets a memo, or moves to a mirror.
 func (s step) isIdle() bool {
-	return (s.Do == "amend" || s.Do == "move") && s.Earlier != "replace" && s == step{At: s.At, Do: s.Do, Mirror: s.Mirror, Earlier: s.Earlier, Agreed: s.Agreed}
+	return (s.Do == "amend" || s.Do == "move") && s.Earlier != "replace" && s == step{At: s.At, Do: s.Do, Mirror: s.Mirror, Earlier: s.Earlier, Stays: s.Stays, Agreed: s.Agreed}
 }
 
 // gives reports whether a move may offer more for an earlier loss, as the documents allow.
@@ -221,6 +222,9 @@ func withVagueSpans(draw func(seed int) life) func(seed int) life {
 			if s.Do == "loss" {
 				l.Steps[i].Width = []int{0, 0, 0, 7 * 24, 7 * 24, 30 * 24, 365 * 24, -24}[r.IntN(8)]
 			}
+		}
+		for i, s := range l.Steps {
+			l.Steps[i].Stays = s.Earlier == "keep" && r.IntN(2) == 0
 		}
 		return l
 	}

@@ -36,10 +36,12 @@ func (b *Books) lossOn(c *Contract, ask *Ask, found contract.Ruled) (f ledger.Fi
 			work += present.Template().Work.Settle
 		}
 	}
-	if len(f.Values) > 0 {
-		failure = nil
+	if len(f.Values) == 0 {
+		return f, work, failure
 	}
-	return f, work, failure
+	throughout, more := b.acrossKeep(c, ask, present, found.Shown, f)
+	f.Throughout = throughout
+	return f, work + more, nil
 }
 
 func (b *Books) seen(ask *Ask) time.Time { return time.UnixMilli(cmp.Or(ask.Seen, b.Now.Unix)) }
@@ -92,5 +94,9 @@ func rulingFor(entries []ledger.Entry, found contract.Ruled) contract.Ruling {
 			return r
 		}
 	}
-	return found.Ruling // No count has seen the terms that give the least, and those award no more than this.
+	// No count has seen the terms that give the least, and those award no more than some that it has seen.
+	if i := slices.IndexFunc(found.Each, func(r contract.Ruling) bool { return r.Award >= greatest.Value.Award }); i >= 0 && found.Ruling.Award < greatest.Value.Award {
+		return found.Each[i]
+	}
+	return found.Ruling
 }

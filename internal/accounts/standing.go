@@ -96,9 +96,11 @@ func (b *Books) newEntries(ask *Ask, found contract.Ruled) []ledger.Entry {
 	}
 	c := b.Peek(ask.Contract)
 	loss, work, _ := b.lossOf(ask, found) // Terms that fail add nothing.
-	for version := range loss.Values {
-		if ask.App != Watcher {
-			loss.Values[version] = ledger.Value{}
+	for _, values := range []map[int]ledger.Value{loss.Values, loss.Throughout} {
+		for version := range values {
+			if ask.App != Watcher {
+				values[version] = ledger.Value{}
+			}
 		}
 	}
 	o := b.outlookOf(c, found.Began)

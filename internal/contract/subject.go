@@ -30,6 +30,11 @@ func (c *Case) Subject() (Subject, error) {
 	if c.subject != nil {
 		return *c.subject, nil
 	}
+	return c.subjectUnder(&c.template.digest)
+}
+
+// subjectUnder takes the digest that stands for the template.
+func (c *Case) subjectUnder(template *[32]byte) (Subject, error) {
 	t, s := c.template, c.scope()
 	b := briefs.Get().(*Brief)
 	defer briefs.Put(b)
@@ -50,7 +55,7 @@ func (c *Case) Subject() (Subject, error) {
 	}
 	pages := sha256.Sum256(text)
 
-	text = append(append(append(text[:0], pages[:]...), t.digest[:]...), byte(b.Quorum))
+	text = append(append(append(text[:0], pages[:]...), template[:]...), byte(b.Quorum))
 	for i := range b.readings {
 		text = append(text, byte(slices.Index(t.sources, b.readings[i].group)))
 	}

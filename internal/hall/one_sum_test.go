@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
@@ -51,16 +50,53 @@ func TestTheMoveThatAnUpgradeNeedsTakesNothingFromARenewal(t *testing.T) {
 	r.wantPaid(2, 500, 1000)
 }
 
-// The policy is moved at hour 720. Both editions would award the loss 1,000, and it surely began under one of them.
+// The policy is moved at hour 720, and the loss surely began under one edition or the next.
 func TestAVagueLossAcrossAKeepGetsTheLeastOfBothEditions(t *testing.T) {
-	known.Bug(t, "ONESUM5", "the loss has had 0")
-	r := newRemoval(t)
-	r.must("payer", record.Move, "p", `{"params":{"feed":"new"},"earlier":"keep"}`)
-	r.skipTo(60 * ledgerDay)
-	for edition := 1; edition <= 2; edition++ {
-		r.claimWith("p", fmt.Sprintf(`{"@edition":%d}`, edition), strikeBetween(600, 900))
+	for name, c := range map[string]struct {
+		award, params string // of the later edition
+		want          int64
+	}{
+		"another template pays the same": {"params.payout", `{}`, 1000},
+		"it pays less":                   {"params.payout / 2", `{}`, 500},
+		"it pays more":                   {"params.payout * 2", `{}`, 1000},
+		"it pays nothing":                {"0", `{}`, 0},
+		"its params pay less":            {"params.payout", `{"payout":400}`, 400},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRemoval(t)
+			r.publish(2, "? params.payout", "? "+c.award)
+			r.must("payer", record.Move, "p", `{"template":"strike@2","params":`+c.params+`,"earlier":"keep"}`)
+			r.skipTo(60 * ledgerDay)
+			for _, edition := range []int{2, 1, 1} {
+				r.wantExportable(r.claimWith("p", fmt.Sprintf(`{"@edition":%d}`, edition), strikeBetween(600, 900)))
+			}
+			if paid := r.paidOn("p"); paid != c.want {
+				t.Errorf("the loss has had %d, want %d", paid, c.want)
+			}
+			r.wantPaid(1, 650, 1000-c.want)
+		})
 	}
-	if paid := r.paidOn("p"); paid != 1000 {
-		t.Errorf("the loss has had %d, want 1000", paid)
+}
+
+// The old feed's strike may have begun at hour 850, and the new feed's at hour 650. Neither would be covered.
+func TestVagueLossesOfOtherSourcesAreNotJoinedAcrossAKeep(t *testing.T) {
+	for name, change := range map[string]struct{ prompt, params string }{
+		"another feed":   {"the strike", `{"feed":"new"}`},
+		"another prompt": {"the lockout", `{}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRemoval(t)
+			r.publish(2, "the strike", change.prompt)
+			r.must("payer", record.Move, "p", `{"template":"strike@2","params":`+change.params+`,"earlier":"keep"}`)
+			r.skipTo(60 * ledgerDay)
+			for edition := 1; edition <= 2; edition++ {
+				r.claimWith("p", fmt.Sprintf(`{"@edition":%d}`, edition), strikeBetween(600, 900))
+			}
+			r.wantPaid(1, 850, 0)
+			r.wantPaid(2, 650, 0)
+			if paid := r.paidOn("p"); paid != 0 {
+				t.Errorf("it has paid %d for losses that were not covered", paid)
+			}
+		})
 	}
 }

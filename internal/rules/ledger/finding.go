@@ -9,6 +9,9 @@ type Finding struct {
 
 	// Judges reports whether the edition that was asked takes an incident that began between two times. Nil means that it takes all.
 	Judges func(lo, hi int64) bool
+
+	// Throughout has the least values that any edition gives, if several each take a part of its span and together take all. It is otherwise nil.
+	Throughout map[int]Value
 }
 
 func (f Finding) judges(lo, hi int64) bool { return f.Judges == nil || f.Judges(lo, hi) }
@@ -18,20 +21,22 @@ func (l *Ledger) EntriesOf(f Finding) (entries []Entry) {
 	if len(f.Values) == 0 {
 		return nil
 	}
-	add := func(e Entry) {
+	add := func(e Entry, values map[int]Value) {
 		var isAwarded bool
-		e.Value, isAwarded = l.leastValue(f, e.First, e.Last)
+		e.Value, isAwarded = l.leastValue(values, e.First, e.Last)
 		l.steps += len(entries) + e.Last - e.First
 		if isAwarded && !isCovered(e, entries) {
 			entries = append(slices.DeleteFunc(entries, e.covers), e)
 		}
 	}
 	if first, last, isWhole := l.versionsDuring(f.Lo, f.Hi); isWhole && f.judges(f.Lo, f.Hi) {
-		add(Entry{Lo: f.Lo, Hi: f.Hi, First: first, Last: last})
+		add(Entry{Lo: f.Lo, Hi: f.Hi, First: first, Last: last}, f.Values)
+	} else if isWhole && f.Throughout != nil {
+		add(Entry{Lo: f.Lo, Hi: f.Hi, First: first, Last: last}, f.Throughout)
 	}
 	for _, x := range slices.Backward(l.Near(f.Lo, f.Hi)) {
 		if l.lends(x, f) {
-			add(Entry{Lo: min(x.Lo, f.Lo), Hi: max(x.Hi, f.Hi), First: x.First, Last: x.Last, Joined: true})
+			add(Entry{Lo: min(x.Lo, f.Lo), Hi: max(x.Hi, f.Hi), First: x.First, Last: x.Last, Joined: true}, f.Values)
 		}
 	}
 	return entries
@@ -43,10 +48,10 @@ func (l *Ledger) lends(x Entry, f Finding) bool {
 }
 
 // leastValue also reports whether each of those versions awards anything.
-func (l *Ledger) leastValue(f Finding, first, last int) (least Value, isAwarded bool) {
+func (l *Ledger) leastValue(values map[int]Value, first, last int) (least Value, isAwarded bool) {
 	least = Value{Award: NoLimit, Worth: NoLimit}
 	for v := first; v <= last; v++ {
-		switch value, awards := f.Values[v]; {
+		switch value, awards := values[v]; {
 		case l.terms[v].isEmpty() && v != first:
 		case !awards:
 			return Value{}, false

@@ -100,7 +100,7 @@ func (l *Ledger) Claim(f Finding) Payment {
 		p.Due, p.IsNew = min(l.enter(entries), most.Award), true
 		l.Owed = l.owedWith(0, 0)
 	}
-	p.Owed, p.InDoubt = l.Owed, hoped > l.Owed-owed
+	p.Owed, p.InDoubt = l.Owed, hoped > l.Owed-owed || f.Throughout != nil // A later edition may give it more.
 	p.Paid = max(min(l.Owed-l.Paid, most.Worth), 0)
 	l.Paid += p.Paid
 	return p
