@@ -122,4 +122,5 @@ Other tests changed in what they ask, and in no total.
 - `TestARestoredHallSettlesAlikeAfterAnAmendmentThatKeepsTheParams` needs a state whose failure ends a claim. That no longer happens to a loss in a ledger, so its template pays every time.
 - `TestTheTenThousandthIncidentPaysOnce` measures the policy's growth from its thousandth incident, since the ledger's sums are part of it.
 - The hindsight rules have lost their waivers for chains, for close calls at the edge of the hours, for rounding and for doubts in `order`, which now asks for equal totals unless a span was still running or an edition was replaced. `same_terms` asked that later changes never matter. It now asks that they never pay less than a cancellation would, and that a cancellation takes nothing.
-  `limits` at first held the total only to the sum of the periods' highest limits. It now tries every choice of a life's true losses, by the rules of POLICIES.md, and asks for exactly that sum. A vague date may give less, and an invented loss more. `invented` now allows no exception for what a payer claims, and takes lives with a deductible or a `keep` too. Neither found a new bug. `shares` expects a move of the share behind an aggregate deductible to be refused.
+  `limits` at first held the total only to the sum of the periods' highest limits. It now tries every choice of a life's true losses, by the rules of POLICIES.md, and asks for exactly that sum. A vague date may give less, and an invented loss more. `invented` now allows no exception for what a payer claims, and takes lives with a deductible or a `keep` too. Neither found a new bug.
+  `repeat` took the losses' true order for the order of claims. A vague loss may be a later part of one that truly came after it, and the rule says to claim it again. One life in 300 broke it so. It now claims such a loss again first. `shares` expects a move of the share behind an aggregate deductible to be refused.
