@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -60,6 +61,27 @@ func TestALeadersEarlyTextIsShownOnlyIfItPassesAndTheLeaderAgrees(t *testing.T) 
 		c.run(10 * time.Second)
 		if ledByLiars == 0 || right != 60 || len(c.hall.Hearings()) > 0 {
 			t.Errorf("against %s, which led %d, %d of 60 answers are right, and %d hearings are left", lie, ledByLiars, right, len(c.hall.Hearings()))
+		}
+	}
+}
+
+func TestAQuietFirstCallReadsLeanOnlyWhereModelsAreQuick(t *testing.T) {
+	t.Parallel()
+	for reading, wantLean := range map[time.Duration]bool{0: true, 4 * time.Second: false} {
+		c := newCrowd(t, 40)
+		c.slowDown(func(record.Validator) time.Duration { return reading })
+		var isLean bool
+		c.mind = func(d kernel.Duty) conduct {
+			if d.Kind == kernel.Sit && d.Leads {
+				isLean = d.Spare
+			}
+			return reads(12)
+		}
+		for range 8 { // One at a time, so that the contract stays quiet.
+			c.end(c.accept())
+		}
+		if isLean != wantLean {
+			t.Errorf("with readings that take %v longer, it is %t that the first seat reads lean", reading, isLean)
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package steering
 
 import (
+	"time"
+
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
@@ -73,10 +75,19 @@ func (s *Steering) readsLean(v *survey, seats int, q *kernel.Question) bool {
 		return true
 	case v.Appeal():
 		return false
-	case seats > wideCall:
+	case seats > wideCall, s.hasSlack(v, q) && s.readsQuickly(v):
 		return true
 	}
 	return seats > s.settings.LeanAbove && !s.hot(q)
+}
+
+// quickReading is the most that a seat may usually take, apart from its trip to the log, for a site that it has left unread to cost little.
+// It waits for the slower of two readings in place of the middle one of three, which is about a quarter longer.
+const quickReading = 2500 * time.Millisecond
+
+func (s *Steering) readsQuickly(v *survey) bool {
+	g := s.is.Reading[v.Template()]
+	return g != nil && !g.isGuess() && g.Usual-s.is.Step.Usual < quickReading
 }
 
 // excuse notes the seats that are not to be marked if they never answer: those that have been already, and those that are called while away.
