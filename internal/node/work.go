@@ -113,8 +113,6 @@ func (n *node) assign(now certificate.Moment, duties []kernel.Duty) {
 }
 
 // foresee has the judge begin on seats to which the log is about to call it. Any goroutine may call it.
-//
-//lint:ignore U1000 the floods that use it come next
 func (n *node) foresee(duties []kernel.Duty) {
 	if len(duties) > 0 && n.working.Load() != nil {
 		n.desk.Foresee(duties)

@@ -186,6 +186,9 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	if rs.Step == cstypes.RoundStepPrevote {
 		a.disk.writeAhead()
 	}
+	if a.cfg.Lasts != nil && rs.LockedBlock != nil {
+		a.cfg.Lasts(uint64(rs.Height - 1))
+	}
 	if rs.Step == cstypes.RoundStepCommit {
 		a.skipDelayMetrics()
 	}
