@@ -107,6 +107,40 @@ func TestTheDoorRefusesOnlyTheApplicationThatWouldWaitTooLongForCredit(t *testin
 	}
 }
 
+func TestTheDoorRefusesAShareOfQuestionsOnlyWhileStepsAreLongAndFull(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		block       time.Duration
+		asked       int // in each
+		least, most int // refused, of 200
+	}{
+		"quick and full": {blockTime, 300, 0, 0},
+		"long and light": {2500 * time.Millisecond, 20, 0, 0},
+		"long and full":  {2500 * time.Millisecond, 300, 55, 115},
+	} {
+		s := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 1000 })
+		ledgerOwnPolicy(s, "")
+		for block := range 40 {
+			for i := range c.asked {
+				s.request(s.sign("payer", record.Ask, "over-48", fmt.Sprintf(`{"incident":"i-%d-%d"}`, block, i)))
+			}
+			s.now = s.now.Add(c.block - blockTime)
+			s.block()
+		}
+		refused := map[string]int{}
+		for range 200 {
+			for app, policy := range map[string]string{"payer": "over-48", "claimant": "own"} {
+				if s.hall.Vet(new(s.sign(app, record.Ask, policy, "{}"))) != nil {
+					refused[app]++
+				}
+			}
+		}
+		if refused["payer"] < c.least || refused["payer"] > c.most || refused["claimant"] > 0 {
+			t.Errorf("%s: at a step of %v, these are refused of 200: %v", name, s.hall.Pulse().Step, refused)
+		}
+	}
+}
+
 // Each round of 600 hearings takes three seconds.
 func TestABacklogDrainsAsFastAsThereIsRoomAndCredit(t *testing.T) {
 	t.Parallel()

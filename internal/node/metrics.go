@@ -91,6 +91,7 @@ func newMetrics(n *node) *metrics {
 	})
 	pulse("pressure_seconds", "How long new work would queue for the middle validator's model.", func(p steering.Pulse) float64 { return p.Pressure.Seconds() })
 	pulse("step_seconds", "Typical time from a duty to its record on the log.", func(p steering.Pulse) float64 { return p.Step.Seconds() })
+	pulse("congestion_share", "Share of the busiest applications' new questions that is refused, since blocks are slow and large.", func(p steering.Pulse) float64 { return p.Congestion })
 	pulse("missed_share", "Share of first seats that are late, or differ from the others.", func(p steering.Pulse) float64 { return p.Misses })
 	gauge("validators", "Validators in the network.", func() float64 { return float64(n.replica.Epoch().Size()) })
 	gauge("epoch", "The number of the present epoch; the genesis is 0.", func() float64 { return float64(n.replica.Epoch().Number) })

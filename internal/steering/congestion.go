@@ -11,9 +11,9 @@ import (
 // only the hall. So a node refuses a share of the new questions once a step is both long and full. A step that is
 // only long is due to distance, or to faulty proposers, and refusing would not shorten it.
 const (
-	longStep = 1500 * time.Millisecond
-	// fullStep is how many seats are called in it, for each validator. Among 400, so many fill three quarters of a block.
-	fullStep = 128
+	longStep = 1750 * time.Millisecond
+	// fullStep is how many seats are called in it, for each validator. Among 400, so many fill most of a block.
+	fullStep = 150
 	// A question is refused by every node or by none for this long, since a client believes a refusal only from two.
 	sameRefusals = 4 * time.Second
 )
@@ -24,13 +24,13 @@ func (s *Steering) congestion() int {
 	step := s.is.Step.Usual
 	seats := s.is.Budget.Lately * step.Milliseconds() / spendingMemory.Milliseconds() / creditUnit
 	long, full := int64(certain*step/longStep), certain*seats/int64(fullStep*s.k.Roster().Size())
-	return int(min(long, full)) - certain
+	return int(min(max(min(long, full)-certain, 0), certain))
 }
 
 // Sheds reports whether a node should refuse a new question because the log is congested. Only the busiest payers are refused.
 func (s *Steering) Sheds(payer string, id record.QuestionID) bool {
 	chance, l := s.congestion(), s.is.Lanes[payer]
-	if chance <= 0 || l == nil || !s.busiest(l) {
+	if chance == 0 || l == nil || !s.busiest(l) {
 		return false
 	}
 	lot := record.Hash("shed", id[:], record.Number(int(s.now.Clock/sameRefusals)))

@@ -207,6 +207,7 @@ type Pulse struct {
 	Reading                   time.Duration // from a call to its commitment, for the quickest template
 	Pressure                  time.Duration // how long new work would wait for the middle validator's model
 	Misses                    float64       // the share of seats that are late, or disagree
+	Congestion                float64       // the share of the busiest payers' new questions that nodes refuse, since the log is too slow
 
 	Pace, Budget int    // seats a second: the middle statement, and what may be called
 	Credit       int    // seats that could be called at once
@@ -218,6 +219,7 @@ type Pulse struct {
 func (s *Steering) Pulse() Pulse {
 	p := Pulse{Hearings: s.is.Live, Step: s.is.Step.Usual, Pressure: s.is.Pressure, Misses: float64(s.is.Misses.chance()) / certain}
 	p.Pace, p.Budget, p.Credit, p.Called = s.is.Budget.Pace, s.seatRate(), int(s.is.Budget.Credit/creditUnit), s.is.Budget.Called
+	p.Congestion = float64(s.congestion()) / certain
 	for _, l := range s.is.Lanes {
 		p.Waiting += l.Calls.len()
 	}
