@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -35,7 +36,9 @@ type crowdPlan struct {
 //
 //	go test -run '^$' -bench Crowd/400_1.4MB -benchtime 40x -cpu 2 ./internal/order
 //
-// The crowd sets the pace, so the time for a block says nothing of a real network's.
+// The crowd sets the pace, so the time for a block says nothing of a real network's. The node's own part in that is in the median times
+// from a tally of prevotes until it is passed on (relay-ms) and answered (precommit-ms), and from one of precommits to the next height (commit-ms).
+// With -cpu 1, those are of a node whose other cores are busy.
 func BenchmarkCrowd(b *testing.B) {
 	if said := os.Getenv(crowdVariable); said != "" {
 		var plan crowdPlan
@@ -79,10 +82,14 @@ func (p crowdPlan) config(b *testing.B) (cfg Config, keys []ed25519.PrivateKey) 
 func (p crowdPlan) measure(b *testing.B) {
 	others := exec.Command(os.Args[0], "-test.run=^$", "-test.bench=^BenchmarkCrowd$", "-test.benchtime=1x")
 	others.Env, others.Stderr = append(os.Environ(), "GOMAXPROCS=4", crowdVariable+"="+string(sure(json.Marshal(p)))), os.Stderr
-	leash := sure(others.StdinPipe())
+	leash, timings := sure(others.StdinPipe()), new(strings.Builder)
+	others.Stdout = timings
 	sure(0, others.Start())
-	defer others.Wait()
-	defer leash.Close()
+	defer func() {
+		leash.Close()
+		others.Wait()
+		reportMedians(b, timings.String())
+	}()
 
 	cfg, _ := p.config(b)
 	meter := new(meter)
@@ -110,6 +117,22 @@ func (p crowdPlan) measure(b *testing.B) {
 	}
 	for unit, after := range meter.read() {
 		b.ReportMetric((after-before[unit])/float64(b.N), unit)
+	}
+}
+
+// reportMedians takes what the crowd's [stopwatch] has printed.
+func reportMedians(b *testing.B, printed string) {
+	times := map[string][]float64{}
+	for line := range strings.Lines(printed) {
+		var unit string
+		var ms float64
+		if _, err := fmt.Sscan(line, &unit, &ms); err == nil && strings.HasSuffix(unit, "-ms") {
+			times[unit] = append(times[unit], ms)
+		}
+	}
+	for unit, all := range times {
+		slices.Sort(all)
+		b.ReportMetric(all[len(all)/2], unit)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	crand "crypto/rand"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -44,6 +45,37 @@ type crowd struct {
 	offers     [][]byte
 	taken      map[txID]bool
 	parts      []frame // of the open height's block
+	watch      stopwatch
+}
+
+// A stopwatch times the real node's replies to tallies, and prints each time with its unit for the parent process.
+type stopwatch struct {
+	mu      sync.Mutex
+	sent    slot
+	since   time.Time
+	stopped map[string]bool
+}
+
+// start takes a frame that is about to leave.
+func (w *stopwatch) start(f frame) {
+	if f.kind() != kindTally {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if step := (slot{f.at().height, 0, cmtproto.SignedMsgType(f.body()[ed25519.SignatureSize])}); step != w.sent {
+		w.sent, w.since, w.stopped = step, time.Now(), map[string]bool{}
+	}
+}
+
+// stop takes the first reply of its kind to a step's tally.
+func (w *stopwatch) stop(unit string, step slot) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if step == w.sent && !w.stopped[unit] {
+		w.stopped[unit] = true
+		fmt.Println(unit, time.Since(w.since).Seconds()*1e3)
+	}
 }
 
 func newCrowd(cfg Config, keys []ed25519.PrivateKey) *crowd {
@@ -67,7 +99,7 @@ func newCrowd(cfg Config, keys []ed25519.PrivateKey) *crowd {
 		gossip := func(link *mesh.Link) {
 			defer link.Close()
 			onLink()
-			go n.speak(link)
+			go n.speak(link, &c.watch)
 			c.listen(link, n)
 		}
 		m := sure(mesh.Listen(member.Addr, keys[i]))
@@ -96,7 +128,10 @@ func (c *crowd) listen(link *mesh.Link, n *neighbour) {
 			return
 		}
 		switch f.kind() {
+		case kindTally:
+			c.watch.stop("relay-ms", slot{f.at().height, 0, prevote})
 		case kindStatus:
+			c.watch.stop("commit-ms", slot{f.at().height - 1, 0, precommit})
 			c.reached.Store(max(c.reached.Load(), f.at().height))
 			n.send(newFrame(kindStatus, f.at(), []byte{0}))
 		case kindPull:
@@ -121,6 +156,9 @@ func (c *crowd) takeOffers(link *mesh.Link) {
 		if f.kind() == kindAsk {
 			_ = link.Write(newFrame(kindStand, position{}, nil)) // The next read tells.
 			continue
+		}
+		if f.kind() == kindVote && sure(decodeVote(f)).Type == precommit {
+			c.watch.stop("precommit-ms", slot{f.at().height, 0, prevote})
 		}
 		c.mu.Lock()
 		if id := idOf(f.body()); f.kind() != kindVote && !c.taken[id] {
@@ -238,16 +276,19 @@ func (n *neighbour) send(frames ...frame) {
 	}
 }
 
-func (n *neighbour) speak(link *mesh.Link) {
+func (n *neighbour) speak(link *mesh.Link, watch *stopwatch) {
 	const rest = 10 * time.Millisecond
-	for link.Write(n.takeDue()...) == nil {
+	for link.Write(n.takeDue(watch)...) == nil {
 		time.Sleep(rest*3/4 + rand.N(rest/2))
 	}
 }
 
-func (n *neighbour) takeDue() (frames [][]byte) {
+func (n *neighbour) takeDue(watch *stopwatch) (frames [][]byte) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	for _, f := range n.frames {
+		watch.start(f)
+	}
 	frames, n.frames = n.frames, nil
 	return frames
 }
