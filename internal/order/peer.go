@@ -26,6 +26,7 @@ type peer struct {
 	wanted   int64     // a height from which it wants blocks, until it is served
 	pleas    []waiting // what it has lately demanded in its own name, and for which height
 	served   chan struct{}
+	relays   []chan<- struct{} // each is told once what is now due has been written
 	distance
 }
 
@@ -86,6 +87,7 @@ func (g *gossip) speak(p *peer) {
 	defer beat.Stop()
 	var said frame
 	for {
+		relays := g.takeRelays(p)
 		frames, wanted := g.outgoing(p)
 		if status := statusFrame(g.progress.get()); !bytes.Equal(status, said) {
 			frames, said = append(frames, status), status
@@ -95,6 +97,9 @@ func (g *gossip) speak(p *peer) {
 				return
 			}
 			beat.Reset(heartbeat)
+		}
+		for _, written := range relays {
+			signal(written)
 		}
 		if wanted > 0 && g.serveBlocks(p.link, wanted) != nil {
 			return
@@ -107,6 +112,38 @@ func (g *gossip) speak(p *peer) {
 			said = nil
 		}
 	}
+}
+
+// relayFirst returns once what is due to the peers has been written, or soon. Call it between shelving a message and long work on it, under no lock.
+//
+// The writers that it has woken wait behind the caller until another core is free, which on a busy node would add that work to every hop.
+// To yield instead would put the caller behind all else that the node has to do.
+func (g *gossip) relayFirst() {
+	const patience = 2 * time.Millisecond
+	g.mu.Lock()
+	written := make(chan struct{}, len(g.peers))
+	for _, p := range g.peers {
+		p.relays = append(p.relays, written)
+	}
+	g.wakePeers()
+	g.mu.Unlock()
+
+	limit := time.NewTimer(patience)
+	defer limit.Stop()
+	for range cap(written) {
+		select {
+		case <-written:
+		case <-limit.C:
+			return
+		}
+	}
+}
+
+func (g *gossip) takeRelays(p *peer) (relays []chan<- struct{}) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	relays, p.relays = p.relays, nil
+	return relays
 }
 
 // outgoing returns the frames due to a peer, and the height, if any, from which
