@@ -128,6 +128,7 @@ func (g *gossip) admitTally(p *peer, f frame) (news bool, err error) {
 		return false, nil
 	}
 
+	g.relayFirst()
 	p.packed = packed
 	votes := make([]*types.Vote, 0, len(packed))
 	for i := range packed {
