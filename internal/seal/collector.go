@@ -164,14 +164,17 @@ func (c *Collector) trySeal(w *waiting, group *holders) (_ Signature, ok bool) {
 			return signature.Bytes(), true
 		}
 	}
-	signature, ok := w.combine(Threshold(group.size))
+	signature, ok := w.combine(Threshold(group.size), nil)
 	return signature.Bytes(), ok && signs(&signature, &signed, &c.key)
 }
 
-// combine interpolates the first so many shares, if they are points.
-func (w *waiting) combine(count int) (_ bls.G1Affine, ok bool) {
+// combine interpolates the first so many shares, if they are points. Some may have been decompressed already.
+func (w *waiting) combine(count int, points map[Signature]bls.G1Affine) (_ bls.G1Affine, ok bool) {
 	shares := make([]bls.G1Affine, count)
 	for i := range shares {
+		if shares[i], ok = points[w.Shares[i]]; ok {
+			continue
+		}
 		if shares[i], ok = decompress(w.Shares[i]); !ok {
 			return bls.G1Affine{}, false
 		}

@@ -3,6 +3,7 @@ package seal
 import (
 	"bytes"
 	"fmt"
+	"math"
 
 	"github.com/consensys/gnark-crypto/ecc"
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -20,21 +21,12 @@ func decompress(s Signature) (point bls.G1Affine, ok bool) {
 
 // interpolate combines the signers' shares by Lagrange's formula at zero.
 func interpolate(signers []record.Validator, shares []bls.G1Affine) bls.G1Affine {
-	xs := make([]fr.Element, len(signers))
-	product := fr.One()
+	product, divisors := fr.One(), make([]fr.Element, len(signers))
 	for i, v := range signers {
-		xs[i] = abscissa(v)
-		product.Mul(&product, &xs[i])
-	}
-	divisors := make([]fr.Element, len(xs))
-	for i := range xs {
-		divisors[i] = xs[i]
-		for j := range xs {
-			if j != i {
-				var gap fr.Element
-				divisors[i].Mul(&divisors[i], gap.Sub(&xs[j], &xs[i]))
-			}
-		}
+		x := abscissa(v)
+		product.Mul(&product, &x)
+		divisors[i] = gaps(v, signers)
+		divisors[i].Mul(&divisors[i], &x)
 	}
 	weights := fr.BatchInvert(divisors)
 	for i := range weights {
@@ -43,6 +35,26 @@ func interpolate(signers []record.Validator, shares []bls.G1Affine) bls.G1Affine
 	var sum bls.G1Affine
 	mustSum(sum.MultiExp(shares, weights, ecc.MultiExpConfig{}))
 	return sum
+}
+
+// gaps multiplies together how far each other signer's abscissa lies above one's. They are small, so several share one multiplication in the field.
+func gaps(v record.Validator, signers []record.Validator) fr.Element {
+	product, small := fr.One(), int64(1)
+	take := func() {
+		product.Mul(&product, new(fr.Element).SetInt64(small))
+		small = 1
+	}
+	for _, other := range signers {
+		if other == v {
+			continue
+		}
+		const room = math.MaxInt64 / math.MaxUint16
+		if small *= int64(other) - int64(v); max(small, -small) > room {
+			take()
+		}
+	}
+	take()
+	return product
 }
 
 func mustSum[P any](_ P, err error) {
