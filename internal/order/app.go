@@ -34,6 +34,9 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 		a.cfg.Gather(ctx, uint64(req.Height))
 		cancel()
 	}
+	if a.round() == 0 {
+		a.notebook.opening = req.Height
+	}
 	// Rounds may be failing because a backlog makes blocks too slow to spread.
 	share, m := MaxBlockBytes>>min(a.round(), 4), a.openMotion()
 	moving := m != nil && m.follows.first <= req.Height
@@ -99,7 +102,7 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 	if stamped && withinLimits(req.Txs[1:], numbers) && (fresh || a.hadPolka(req.Hash)) && a.allowsChanges(req.Height, req.Txs) {
 		a.courier.promising.Store(&promising{at: position{req.Height, a.round()}, txs: req.Txs})
 		if a.round() == 0 {
-			a.notebook.prevoting = req.Height
+			a.notebook.opening = req.Height
 		}
 		if a.cfg.Proposed != nil {
 			a.cfg.Proposed(a.chain.block(req.Height, req.Time, req.ProposerAddress, req.Txs))

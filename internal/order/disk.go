@@ -34,7 +34,7 @@ const (
 // an open height.
 //
 // Everything takes effect through one Pebble log, so a crash leaves some prefix of
-// what was written. It is synced before anything but a first prevote is signed, which makes all that led
+// what was written. It is synced before anything but a first proposal or prevote is signed, which makes all that led
 // to the signature durable at once, and before a block is read. The locks on
 // a block that was lost would have it decided again, but a recovery voids those.
 type disk struct {
