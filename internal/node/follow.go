@@ -115,6 +115,7 @@ func (n *node) decideBlocks(ctx context.Context, blocks, previews <-chan *replic
 				return fmt.Errorf("apply block %d: %w", block.Height, err)
 			}
 			n.moved.Store(&began)
+			n.workload.Note(block.Time, time.Since(began))
 			n.metrics.laps.onApplied(block.Height, n.log.Head(), n.metrics.responseSeconds)
 			toKeep <- decided{block, decision, time.Since(began)}
 			n.replica.Rest()

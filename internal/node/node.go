@@ -69,6 +69,7 @@ type node struct {
 	keeper    *keeper.Keeper
 	accessLog *accesslog.File
 	pace      pace.Meter
+	workload  order.Workload
 	roll      rollCall
 
 	donor      atomic.Pointer[snapshot.Donor] // nil until the log is open

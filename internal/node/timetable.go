@@ -15,6 +15,7 @@ import (
 // A proposer waits for the quicker validators' responses to the last block, which make its seal. So blocks slow down
 // with the middle machine, and the busier that is, the fewer there are to pay for. The slower validators
 // apply each block while the next is voted on, and all that they have to say leaves in time for the one after.
+// A proposer whose own hall is busy for much of the time does not wait, or blocks would grow without end: see [order.Workload].
 
 // gather lets most responses to one block catch the next.
 func (n *node) gather(ctx context.Context, height uint64) {
@@ -22,7 +23,9 @@ func (n *node) gather(ctx context.Context, height uint64) {
 		return // It does not know whom to expect.
 	}
 	began := time.Now()
-	n.replica.AwaitResponses(ctx, height-1, n.home.Settings.Self)
+	if !n.workload.IsHeavy() {
+		n.replica.AwaitResponses(ctx, height-1, n.home.Settings.Self)
+	}
 	n.metrics.gatherSeconds.Observe(time.Since(began).Seconds())
 	n.outbox.Bring(n.replica.Forerunner.Take())
 }

@@ -29,6 +29,10 @@ type app struct {
 }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	draft := a.gossip.draftAt(position{req.Height, a.round()})
+	if draft != nil {
+		draft.addLastCommit(a.lastCommit())
+	}
 	if a.cfg.Gather != nil && a.round() == 0 {
 		ctx, cancel := context.WithTimeout(a.ctx, a.progress.gathering)
 		a.cfg.Gather(ctx, uint64(req.Height))
@@ -64,6 +68,9 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 			break
 		}
 	}
+	if draft != nil {
+		draft.finish(txs)
+	}
 	return &abci.ResponsePrepareProposal{Txs: txs}, nil
 }
 
@@ -97,7 +104,9 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 	// CometBFT lets a block name any validator as its proposer, and readers count distinct proposers to outlast censors.
 	fresh := bytes.Equal(req.ProposerAddress, a.proposer()) && timely && a.gossip.meetsDemands(position{req.Height, a.round()}, req.Txs)
 	if stamped && withinLimits(req.Txs[1:], numbers) && (fresh || a.hadPolka(req.Hash)) && a.allowsChanges(req.Height, req.Txs) {
-		a.courier.promising.Store(&promising{at: position{req.Height, a.round()}, txs: req.Txs})
+		voted := &promising{at: position{req.Height, a.round()}, txs: req.Txs}
+		a.courier.promising.Store(voted)
+		a.gossip.beginDraft(voted)
 		if a.round() == 0 {
 			a.notebook.prevoting = req.Height
 		}
@@ -196,6 +205,9 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	// Gossip must be ready for a position before peers are told of it.
 	a.gossip.onStep(&rs)
 	a.progress.advance(&rs, a.courier.silent)
+	if rs.Round == 0 && rs.Step == cstypes.RoundStepPropose {
+		go a.courier.watchProposer(position{height: rs.Height})
+	}
 	// After a block with entries every peer begins the first round untold.
 	foreseen := a.busy && rs.Round == 0 && rs.Step == cstypes.RoundStepPropose
 	if rs.Step <= cstypes.RoundStepPropose && !foreseen {

@@ -115,7 +115,6 @@ func plainBytes(field []byte, number protowire.Number) (value []byte, ok bool) {
 
 // isPlainList reports whether a block's transactions are encoded as CometBFT would encode them.
 func isPlainList(txs []byte) bool {
-	const txField = 1
 	for len(txs) > 0 {
 		_, _, n := protowire.ConsumeField(txs)
 		if n < 0 {

@@ -41,6 +41,10 @@ const (
 	kindTally                    // a kindVotes under the signature of its round's proposer; see teller.go
 	kindPing                     // asks for a kindPong; see distance.go
 	kindPong
+	kindLane    // offers one lane of a height's stream; see stream.go
+	kindJoin    // asks for a stream's chunks in some lanes
+	kindChunk   // some bytes of a stream
+	kindOutline // says how a stream makes up the proposed block; see outline.go
 )
 
 // A position is a round of a height.
@@ -88,6 +92,7 @@ func gossipLimits(numbers int) limits {
 		kindStatus: 1, kindPull: len(stripe{}), kindSupply: len(stripe{}), kindWhole: 0, kindWant: 0, kindServed: 0, kindPruned: 0, kindPing: 0, kindPong: 0,
 		kindProposal: maxSignedBytes, kindVote: maxSignedBytes, kindPolka: majorityBytes, kindCommit: majorityBytes,
 		kindVotes: choiceBytes + numbers*rowBytes, kindTally: ed25519.SignatureSize + choiceBytes + numbers*rowBytes,
+		kindLane: streamHeaderBytes, kindJoin: len(stripe{}), kindChunk: streamHeaderBytes + chunkBytes, kindOutline: streamHeaderBytes + maxOutlineBytes,
 		kindPart: maxPartBytes, kindDecided: maxDecidedBytes, kindDemand: demandHeaderBytes + maxDemanded,
 	}
 }

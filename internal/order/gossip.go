@@ -33,12 +33,14 @@ type gossip struct {
 	passing sync.Mutex
 	// checkingDemand keeps links that bring the same demands at once from each checking them.
 	checkingDemand sync.Mutex
+	draft          *draft // for consensus's goroutine alone
 
 	// Consensus takes mu while holding its own lock, so never call it under mu.
 	mu             sync.Mutex
 	at             position
 	called         position // the last round that has had its last call
 	open, previous *shelf
+	streams        streams
 	peers          []*peer
 	pruned         map[mesh.Key]pruning // outlasts links, since a scout's may be brief
 	news           time.Time            // when a message was last shelved
@@ -163,6 +165,9 @@ func (g *gossip) onVote(rs *cstypes.RoundState, v *types.Vote, own bool) {
 
 // onProposed passes on this node's own proposal and its parts.
 func (g *gossip) onProposed(own consensus.Message) {
+	if g.takeOwn(own) {
+		return
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch m := own.(type) {
@@ -172,8 +177,7 @@ func (g *gossip) onProposed(own consensus.Message) {
 		g.deal(at, m.Proposal.BlockID.PartSetHeader.Total)
 		g.shelve(newFrame(kindProposal, at, encode(m.Proposal.ToProto())))
 	case *consensus.BlockPartMessage:
-		part, _ := m.Part.ToProto() // It fails only for nil.
-		g.shelvePart(newFrame(kindPart, position{m.Height, m.Round}, encode(part)), part.Index)
+		g.shelvePart(partFrame(position{m.Height, m.Round}, m.Part), m.Part.Index)
 	}
 }
 

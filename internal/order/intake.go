@@ -21,7 +21,7 @@ const maxParts = maxEncodedBlockBytes / types.BlockPartSizeBytes
 
 var (
 	errFlooding = junk(errors.New("more messages than the rounds so far can hold"))
-	errForged   = junk(errors.New("a forged vote, proposal or demand"))
+	errForged   = junk(errors.New("a forged vote, proposal, stream or demand"))
 )
 
 // note records that p holds f, and reports whether f is new and timely. Most
@@ -50,7 +50,7 @@ func (g *gossip) noteHeld(p *peer, id itemID) (fresh bool, err error) {
 	if known {
 		return false, nil
 	}
-	perRound := 3*g.chain.at(g.at.height).size() + int(maxParts) + 3 // with a proposal and two majorities
+	perRound := 3*g.chain.at(g.at.height).size() + int(maxParts) + 4 // with a proposal, its outline and two majorities
 	g.open.fresh[p.link.Key]++
 	if g.open.fresh[p.link.Key] > perRound*int(g.at.round+2) {
 		delete(g.open.seen, id)
@@ -104,7 +104,8 @@ func (g *gossip) admitProposal(p *peer, f frame) (news bool, err error) {
 	case nil:
 		return false, nil
 	case proposal:
-		return true, g.consensus.SetProposal(new(*proposal), fromPeer) // a copy, since consensus writes to it
+		err := g.consensus.SetProposal(new(*proposal), fromPeer) // a copy, since consensus writes to it
+		return true, errors.Join(err, g.rebuild(at))
 	default:
 		r, done := g.chain.at(at.height), g.chain.recoveries()
 		if !done.void(at.height, first.Timestamp) && !done.void(at.height, proposal.Timestamp) {
@@ -190,20 +191,24 @@ func (g *gossip) admitPart(p *peer, f frame) (news bool, err error) {
 		return true, nil
 	}
 	g.joined = appendParts(g.joined[:0], block.parts)
-	if !g.wellEncoded(at.height, g.joined) {
-		return true, nil // The round fails as if its proposer were dead.
+	return true, g.handOver(at, block.parts, g.joined)
+}
+
+// handOver gives consensus a whole block, which raw holds in one piece. The caller holds intake.
+func (g *gossip) handOver(at position, parts *types.PartSet, raw []byte) (err error) {
+	if !g.wellEncoded(at.height, raw) {
+		return nil // The round fails as if its proposer were dead.
 	}
-	for i := range int(block.parts.Total()) {
-		err = errors.Join(err, g.consensus.AddProposalBlockPart(at.height, at.round, block.parts.GetPart(i), fromPeer))
+	for _, part := range partsOf(parts) {
+		err = errors.Join(err, g.consensus.AddProposalBlockPart(at.height, at.round, part, fromPeer))
 	}
-	return true, err
+	return err
 }
 
 // wellEncoded reports whether a proposed block is cheap to decode, and the only one with its
 // hash that could pass. Consensus takes two blocks with one hash to be the same, and panics if
 // they are not. But a hash fixes neither the encoding, nor what the last commit is a commit of.
 func (g *gossip) wellEncoded(height int64, raw []byte) bool {
-	const dataField = 2
 	var block cmtproto.Block
 	if !cheapToDecode(raw) {
 		return false

@@ -19,6 +19,8 @@
 //	votes and blocks   gossip.go peer.go intake.go majority.go catchup.go decided.go
 //	votes in groups    votes.go teller.go sieve.go checked.go convoy.go votebytes.go
 //	blocks in stripes  stripes.go
+//	blocks sent ahead  stream.go draft.go outline.go
+//	waiting, or not    workload.go overdue.go
 //	keeping blocks     disk.go bulk.go fuse.go blocks.go anchor.go
 //	changing members   change.go chain.go handover.go company.go inquiry.go
 package order

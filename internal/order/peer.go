@@ -140,7 +140,7 @@ func (g *gossip) outgoing(p *peer) (frames [][]byte, wanted int64) {
 		}
 		p.cursor = len(s.items)
 	}
-	frames, p.requests = slices.Concat(frames, voteFrames(votes), p.requests, spread.untold(p), parts), nil
+	frames, p.requests = slices.Concat(frames, voteFrames(votes), p.requests, spread.untold(p), parts, g.streams.untold(p)), nil
 	wanted, p.wanted = p.wanted, 0
 	return frames, wanted
 }
@@ -190,6 +190,14 @@ func (g *gossip) receive(p *peer, f frame) (news bool, err error) {
 		return g.admitProposal(p, f)
 	case kindPart:
 		return g.admitPart(p, f)
+	case kindLane:
+		return g.admitLane(p, f)
+	case kindJoin:
+		g.onJoin(p, f)
+	case kindChunk:
+		return g.admitChunk(f)
+	case kindOutline:
+		return g.admitOutline(p, f)
 	case kindPolka, kindCommit:
 		return g.admitMajority(p, f)
 	case kindDemand:

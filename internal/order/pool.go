@@ -64,6 +64,7 @@ type pool struct {
 
 	mu     sync.Mutex
 	height int64 // the open one
+	added  int   // the bytes of all that it has ever queued
 	nonce  []byte
 	queues []queue
 	queued map[txID]int   // how many queues hold each
@@ -112,7 +113,14 @@ func (p *pool) add(member int, height int64, tx []byte, urgent bool) error {
 	}
 	q.txs, q.bytes = slices.Insert(q.txs, place, waiting{id: id, tx: tx, height: p.height, urgent: urgent}), q.bytes+len(tx)
 	p.queued[id]++
+	p.added += len(tx)
 	return nil
+}
+
+func (p *pool) bytesAdded() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.added
 }
 
 // urgent returns this node's urgent transactions, in order.

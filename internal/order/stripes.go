@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/cometbft/cometbft/types"
 )
 
 // Flooding a block would bring each node a copy from every peer. Pulling it whole from one
@@ -75,6 +77,8 @@ type spread struct {
 	supplied stripe    // the bulky parts that this node has, and those that it has pulled
 	stirred  time.Time // when a part last came, or the missing ones were asked for
 	trades   map[*peer]*trade
+	// unshelved are the parts of a block that came as a stream. They are offered only once some peer has asked.
+	unshelved []*types.Part
 }
 
 // A trade is a spread's dealings with one peer.
@@ -98,7 +102,7 @@ func (s *spread) with(p *peer) *trade {
 
 // untold returns what a peer should now hear of this node's parts.
 func (s *spread) untold(p *peer) (frames [][]byte) {
-	if s.supplied.empty() {
+	if s.supplied.empty() && s.unshelved == nil {
 		return nil
 	}
 	t := s.with(p)
@@ -113,12 +117,48 @@ func (s *spread) untold(p *peer) (frames [][]byte) {
 
 // spreadAt returns a round's spread, or one to throw away if none is kept. The caller holds mu.
 func (g *gossip) spreadAt(at position) *spread {
-	for _, s := range []*shelf{g.previous, g.open} {
-		if s.height == at.height && at.round < stripedRounds {
-			return &s.spreads[at.round]
-		}
+	if s := g.shelfAt(at.height); s != nil && at.round < stripedRounds {
+		return &s.spreads[at.round]
 	}
 	return &spread{}
+}
+
+// shelfAt returns nil unless a height is the open one or the last. The caller holds mu.
+func (g *gossip) shelfAt(height int64) *shelf {
+	for _, s := range []*shelf{g.previous, g.open} {
+		if s.height == height {
+			return s
+		}
+	}
+	return nil
+}
+
+// holdWhole takes a block that came as a stream, and tells the peers that they may ask for it. The caller holds mu.
+func (g *gossip) holdWhole(at position, parts []*types.Part) {
+	s, all := g.spreadAt(at), firstParts(uint32(len(parts)))
+	s.all, s.had, s.unshelved = all, all, parts
+	if !s.supplied.empty() { // It has promised some already.
+		g.shelveWhole(at)
+	}
+	g.wakePeers()
+}
+
+// shelveWhole offers the parts of such a block after all. The caller holds mu.
+func (g *gossip) shelveWhole(at position) {
+	s, shelf := g.spreadAt(at), g.shelfAt(at.height)
+	for _, part := range s.unshelved {
+		f := partFrame(at, part)
+		if it, _ := shelf.find(g.idOf(f)); !it.shelved {
+			it.frame, it.part, it.shelved, shelf.items = f, part.Index, true, append(shelf.items, it)
+		}
+	}
+	s.supplied, s.unshelved = s.all, nil
+	g.wakePeers()
+}
+
+func partFrame(at position, part *types.Part) frame {
+	message, _ := part.ToProto() // It fails only for nil.
+	return newFrame(kindPart, at, encode(message))
 }
 
 // shelvePart takes a part that is proved. The caller holds mu.
@@ -139,30 +179,38 @@ func (g *gossip) shelvePart(f frame, part uint32) {
 	}
 }
 
-// deal divides this node's own block among the peers at this height in each region. If there are
-// more of them than parts, some get the same. The caller holds mu.
+// deal divides this node's own block among its peers. The caller holds mu.
 func (g *gossip) deal(at position, parts uint32) {
-	s := g.spreadAt(at)
+	s, hands := g.spreadAt(at), g.hands(at.height, parts)
 	s.all = firstParts(parts)
-	ready := slices.DeleteFunc(slices.Clone(g.peers), func(p *peer) bool {
-		soon := p.isFar() && p.at.height == at.height-1 // Its word is most likely on the way.
-		return p.at.height != at.height && !soon
-	})
-	if len(ready) == 0 {
+	if len(hands) == 0 {
 		return // Each pulls what it lacks when it gets here.
 	}
-	for _, region := range regionsOf(ready) {
-		for i := range max(len(region), int(parts)) {
-			t := s.with(region[i%len(region)])
-			t.pulled = t.pulled.with(onePart(uint32(i) % parts))
-		}
-	}
 	for _, p := range g.peers {
-		s.with(p).told = s.all.without(s.with(p).pulled)
+		t := s.with(p)
+		t.pulled = t.pulled.with(hands[p])
+		t.told = s.all.without(t.pulled)
 	}
 	if parts > 1 {
 		s.supplied = s.all
 	}
+}
+
+// hands divides some parts or lanes among the peers at a height in each region. If there are
+// more peers than things, some get the same. The caller holds mu.
+func (g *gossip) hands(height int64, things uint32) map[*peer]stripe {
+	ready := slices.DeleteFunc(slices.Clone(g.peers), func(p *peer) bool {
+		soon := p.isFar() && p.at.height == height-1 // Its word is most likely on the way.
+		return p.at.height != height && !soon
+	})
+	hands := map[*peer]stripe{}
+	for _, region := range regionsOf(ready) {
+		for i := range max(len(region), int(things)) {
+			p := region[i%len(region)]
+			hands[p] = hands[p].with(onePart(uint32(i) % things))
+		}
+	}
+	return hands
 }
 
 func (g *gossip) onSupply(p *peer, f frame) {
@@ -170,14 +218,22 @@ func (g *gossip) onSupply(p *peer, f frame) {
 	defer g.mu.Unlock()
 	s, offered := g.spreadAt(f.at()), stripeIn(f)
 	s.with(p).told = s.with(p).told.with(offered)
+	if !g.isStreaming(f.at()) {
+		g.preferNear(p, func() { g.pull(p, f.at(), offered) })
+	}
+}
+
+// preferNear takes up a peer's offer, but a far one's only after a near peer has had time to offer the same.
+// The caller holds mu, and accept runs under it.
+func (g *gossip) preferNear(p *peer, accept func()) {
 	if near, _ := g.distances(); near == 0 || p.isNear() || !g.isWide() {
-		g.pull(p, f.at(), offered)
+		accept()
 		return
 	}
-	time.AfterFunc(min(max(p.shortest/2, farTrip), g.pause()), func() { // A near peer may offer the same meanwhile.
+	time.AfterFunc(min(max(p.shortest/2, farTrip), g.pause()), func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		g.pull(p, f.at(), offered)
+		accept()
 	})
 }
 
@@ -195,6 +251,9 @@ func (g *gossip) pull(p *peer, at position, offered stripe) {
 func (g *gossip) onPull(p *peer, f frame) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.spreadAt(f.at()).unshelved != nil {
+		g.shelveWhole(f.at())
+	}
 	t := g.spreadAt(f.at()).with(p)
 	t.pulled, p.cursor = t.pulled.with(stripeIn(f)), 0
 	signal(p.wake)

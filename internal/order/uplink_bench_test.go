@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // BenchmarkUplinks measures how fast real logs spread a block when each can send only so
@@ -79,15 +81,6 @@ func inThreeRegions(a, b int) time.Duration {
 	return time.Duration(1+a%3+b%3) * 20 * time.Millisecond
 }
 
-type failedRounds struct {
-	unwatched
-	count, late atomic.Int64
-}
-
-func (f *failedRounds) RoundFailed() { f.count.Add(1) }
-
-func (f *failedRounds) TellerLate() { f.late.Add(1) }
-
 const packetBytes = 32 << 10
 
 // An uplink is shared by all of one node's links.
@@ -103,19 +96,19 @@ func (c *cluster) throttle(uplinks []uplink, delay func(a, b int) time.Duration)
 	for from := range c.configs {
 		c.configs[from].Members = slices.Clone(direct)
 		for _, to := range slices.Delete(c.all(), from, from+1) {
-			l := sure(net.Listen("tcp", "127.0.0.1:0"))
+			l := sure(virtual.Net(c.t).Listen("127.0.0.1:0"))
 			c.t.Cleanup(func() { l.Close() })
 			c.configs[from].Members[to].Addr = l.Addr().String()
 			there, back := uplinks[from], uplinks[to]
 			there.delay, back.delay = delay(from, to), delay(to, from)
-			go there.relay(l, direct[to].Addr, back)
+			go there.relay(virtual.Net(c.t), l, direct[to].Addr, back)
 		}
 	}
 }
 
-func (u uplink) relay(l net.Listener, addr string, back uplink) {
+func (u uplink) relay(network virtual.Network, l net.Listener, addr string, back uplink) {
 	for in, err := l.Accept(); err == nil; in, err = l.Accept() {
-		if out, err := net.Dial("tcp", addr); err != nil {
+		if out, err := network.Dial(context.Background(), addr); err != nil {
 			in.Close()
 		} else {
 			go u.carry(in, out)

@@ -24,11 +24,22 @@ func (o *Outbox) FirstCall(height uint64) {
 }
 
 // LastCall says that those votes are ending. If nothing has left since the block was made, what is ready waits no longer.
+// Nor does it if there is much of it: the next proposer can spread that while this block is applied.
 func (o *Outbox) LastCall() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.heldUntil = time.Time{}
+	if o.isWorthABatch() {
+		o.sendBy(time.Now())
+	}
 	o.call(true)
+}
+
+// isWorthABatch reports whether what is ready would hold up the next block for longer than
+// every node takes to check one more signature. See journal/spreading-ahead.md.
+func (o *Outbox) isWorthABatch() bool {
+	const leastBytes, commitBytes, requestHeadBytes = 1000, 32, 128
+	return len(o.waiting.Commits)*commitBytes+o.ordinary.requests*requestHeadBytes+o.ordinary.bytes >= leastBytes
 }
 
 // call hurries nothing while proposers wait for this node's responses, with which all else can go.

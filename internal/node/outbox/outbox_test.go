@@ -377,6 +377,29 @@ func TestANodeWhoseResponsesAreAwaitedSendsOneBatchABlock(t *testing.T) {
 	})
 }
 
+func TestMuchThatIsReadyLeavesAheadOfTheResponse(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		d.Say(share(d.height))
+		d.block(d.sent(linger, 1)...)
+		d.Say(share(d.height))
+		response := d.sent(linger, 1)
+		d.TooLate()
+		for hearing := range record.HearingID(50) {
+			d.Say(commit(hearing))
+		}
+		d.FirstCall(d.height + 1)
+		d.sent(linger, 0)
+		d.LastCall()
+		if batch := d.sent(0, 1)[0].Batch; len(batch.Commits) != 50 {
+			t.Errorf("the batch has %d commitments", len(batch.Commits))
+		}
+		d.block(response...)
+		d.Say(share(d.height))
+		d.sent(linger, 1)
+	})
+}
+
 func TestABurstOfRequestsLeavesNoFasterThanTheLogTakesIt(t *testing.T) {
 	run(t, func(d *rig) {
 		const burst = 900

@@ -1,0 +1,59 @@
+package order
+
+import (
+	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
+)
+
+// A first round's timeout must allow for a proposer that gathers for as long as it may, which is most of a second in a large network.
+// A proposer that has stopped since it was asked whether it is there would cost all of that. So a node whose proposal is overdue
+// asks again, and stops waiting if there is no answer.
+//
+// Only silence on the node's own link to the proposer counts. Faulty relays can withhold a stream, but that merely prompts the question.
+// Later rounds keep their timeouts, so a network that misjudges every first proposer still decides.
+
+// watchProposer returns once a height's first proposal has come, or its proposer has answered, or has been passed over.
+func (c *courier) watchProposer(at position) {
+	way, limit := c.routeAt(at.height, at.turn()), c.progress.get().answerLimit
+	for quiet := !c.gossip.missesStream(at.height); ; quiet = true {
+		if way == nil || quiet && !sleep(c.ctx, limit/2) {
+			return
+		}
+		stirred, awaited := c.gossip.awaitsProposal(at)
+		if !awaited {
+			return
+		} else if time.Since(stirred) >= limit/2 {
+			break
+		}
+	}
+	asked := time.Now()
+	way.ask(position{})
+	if !sleep(c.ctx, limit) || way.hasAnsweredSince(asked) {
+		return
+	}
+	if _, awaited := c.gossip.awaitsProposal(at); awaited {
+		timeOut(c.consensus, at, cstypes.RoundStepPropose)
+	}
+}
+
+// missesStream reports whether the last block came as a stream, and none has begun for this height. It should have by now.
+func (g *gossip) missesStream(height int64) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	last := g.streams.at(height - 1)
+	return last != nil && last.outline != nil && g.streams.at(height) == nil
+}
+
+// awaitsProposal also returns when a chunk of that proposal's stream last came.
+func (g *gossip) awaitsProposal(at position) (stirred time.Time, awaited bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.spreadAt(at).stirred, g.at == at && g.open.blocks[at.round] == nil
+}
+
+func (r *route) hasAnsweredSince(t time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return !r.answered.Before(t)
+}

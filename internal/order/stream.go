@@ -1,0 +1,205 @@
+package order
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Most of a block's bytes reach its proposer before it can be made, while the last block is voted on and applied.
+// So the proposer of a height's first round sends them on at once, as one stream of signed chunks. Its proposal then comes
+// with a short outline, from which each node puts the block together. This file passes streams on. See draft.go for
+// how one is written, and outline.go for how a block is rebuilt.
+//
+// The chunks take turns among a few lanes, and each lane spreads by a tree of its own, as a stripe does. A node joins a
+// lane at the first peer that offers it, and then offers it to the rest. After that each chunk crosses a link unasked.
+//
+// A stream is trusted with nothing but time. It binds its proposer to nothing, no sender takes it for a receipt, and
+// consensus sees only a block whose parts have the hash in the proposal. A node that cannot rebuild that block pulls its parts.
+
+const (
+	// There is a lane for each of a proposer's peers. Three took half the offers, but a tenth longer on narrow uplinks.
+	lanes      = usualPeers
+	chunkBytes = 48 << 10
+	// earlyBytes is how much a proposer sends before it has chosen. Under a backlog, more might be chosen against.
+	earlyBytes = MaxBlockBytes * 3 / 4
+	// maxChunks leaves room for a block that uses none of those. So a lying proposer can make a node hold about 8 MB.
+	maxChunks = (earlyBytes+maxDecidedBytes)/chunkBytes + 1
+)
+
+// A stream is what a node holds of one height's. The gossip's mutex guards it.
+type stream struct {
+	height  int64
+	offers  [lanes]frame // of the lanes that this node has joined
+	chunks  [maxChunks]frame
+	taps    map[*peer]*tap
+	outline outline // nil until it has come
+	tried   bool    // whether the block has been rebuilt, or has proved to be another
+}
+
+// A tap is a stream's dealings with one peer.
+type tap struct {
+	joined, told stripe // the lanes that the peer is to be sent, and those that it need not be offered
+	sent         [maxChunks]bool
+}
+
+func laneOf(chunk int) uint32 { return uint32(chunk % lanes) }
+
+// streams are those of the last height, the open one and the next.
+type streams [3]*stream
+
+func (ss *streams) at(height int64) *stream {
+	if s := ss[height%int64(len(ss))]; s != nil && s.height == height {
+		return s
+	}
+	return nil
+}
+
+// openStream returns the stream of the open height or the next, whose proposers are certain, and otherwise nil. The caller holds mu.
+func (g *gossip) openStream(at position) *stream {
+	if at.round != 0 || at.height != g.at.height && at.height != g.at.height+1 {
+		return nil
+	}
+	if g.streams.at(at.height) == nil {
+		g.streams[at.height%int64(len(g.streams))] = &stream{height: at.height, taps: map[*peer]*tap{}}
+	}
+	return g.streams.at(at.height)
+}
+
+func (s *stream) with(p *peer) *tap {
+	if s.taps[p] == nil {
+		s.taps[p] = &tap{}
+	}
+	return s.taps[p]
+}
+
+// untold returns the offers and the chunks that are due to a peer.
+func (ss *streams) untold(p *peer) (frames [][]byte) {
+	for _, s := range ss {
+		if s == nil || s.height != p.at.height && s.height-1 != p.at.height {
+			continue
+		}
+		t := s.with(p)
+		for lane, offer := range s.offers {
+			if offer != nil && !t.told.has(uint32(lane)) {
+				frames, t.told = append(frames, offer), t.told.with(onePart(uint32(lane)))
+			}
+		}
+		for number, chunk := range s.chunks {
+			if chunk != nil && !t.sent[number] && t.joined.has(laneOf(number)) {
+				frames, t.sent[number] = append(frames, chunk), true
+			}
+		}
+	}
+	return frames
+}
+
+// The body of a kindLane, a kindChunk or a kindOutline is its proposer's signature, a number, and any contents.
+const streamHeaderBytes = ed25519.SignatureSize + 1
+
+func signedForStream(r *roster, k kind, height int64, numberAndContents []byte) []byte {
+	return fmt.Appendf(nil, "tallyhall stream %s %d %d %x", r.chainID, height, k, sha256.Sum256(numberAndContents))
+}
+
+func streamFrame(r *roster, key ed25519.PrivateKey, k kind, height int64, number int, contents []byte) frame {
+	f := newFrame(k, position{height: height}, make([]byte, streamHeaderBytes))
+	f[len(f)-1] = byte(number)
+	f = append(f, contents...)
+	copy(f.body(), ed25519.Sign(key, signedForStream(r, k, height, f.body()[ed25519.SignatureSize:])))
+	return f
+}
+
+func (f frame) number() int      { return int(f.body()[ed25519.SignatureSize]) }
+func (f frame) contents() []byte { return f.body()[streamHeaderBytes:] }
+
+// admitSigned keeps a stream's frame if that is wanted, and its proposer has signed it. It calls both functions under mu.
+func (g *gossip) admitSigned(f frame, numbers int, wanted func(*stream) bool, keep func(*stream)) (news bool, err error) {
+	if len(f.body()) < streamHeaderBytes || f.number() >= numbers {
+		return false, errMalformed
+	}
+	at := f.at()
+	g.mu.Lock()
+	s := g.openStream(at)
+	news = s != nil && wanted(s)
+	g.mu.Unlock()
+	if !news {
+		return false, nil
+	}
+	r, signature, signed := g.chain.at(at.height), f.body()[:ed25519.SignatureSize], f.body()[ed25519.SignatureSize:]
+	if !r.keys[r.proposer(at.turn())].VerifySignature(signedForStream(r, f.kind(), at.height, signed), signature) {
+		return false, errForged
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if news = wanted(s); news {
+		keep(s)
+	}
+	return news, nil
+}
+
+// admitLane takes an offer. It bears the proposer's signature, or one liar could offer every lane first, and be the root of all.
+func (g *gossip) admitLane(p *peer, f frame) (news bool, err error) {
+	return g.admitSigned(f, lanes, func(s *stream) bool {
+		s.with(p).told = s.with(p).told.with(onePart(uint32(f.number())))
+		return s.offers[f.number()] == nil
+	}, func(s *stream) {
+		g.preferNear(p, func() { g.join(s, p, f) })
+	})
+}
+
+// join takes up an offer, unless another has been. The caller holds mu.
+func (g *gossip) join(s *stream, p *peer, offer frame) {
+	if s.offers[offer.number()] != nil {
+		return
+	}
+	lane := onePart(uint32(offer.number()))
+	s.offers[offer.number()] = offer
+	p.request(newFrame(kindJoin, offer.at(), lane[:]))
+	g.wakePeers()
+}
+
+func (g *gossip) onJoin(p *peer, f frame) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if s := g.streams.at(f.at().height); s != nil {
+		s.with(p).joined = s.with(p).joined.with(stripeIn(f))
+		signal(p.wake)
+	}
+}
+
+func (g *gossip) admitChunk(f frame) (news bool, err error) {
+	outlined := false
+	news, err = g.admitSigned(f, maxChunks, func(s *stream) bool { return s.chunks[f.number()] == nil }, func(s *stream) {
+		g.keepChunk(s, f)
+		outlined = s.outline != nil
+	})
+	if !outlined {
+		return news, err
+	}
+	g.intake.Lock()
+	defer g.intake.Unlock()
+	return true, g.rebuild(f.at())
+}
+
+// keepChunk passes a chunk on to those who have joined its lane. The caller holds mu.
+func (g *gossip) keepChunk(s *stream, f frame) {
+	s.chunks[f.number()], g.spreadAt(f.at()).stirred = f, time.Now()
+	for p, t := range s.taps {
+		if t.joined.has(laneOf(f.number())) {
+			signal(p.wake)
+		}
+	}
+}
+
+// isStreaming reports whether a block is on its way as a stream, so that its parts would be a second copy. The caller holds mu.
+func (g *gossip) isStreaming(at position) bool {
+	s := g.streams.at(at.height)
+	return at.round == 0 && s != nil && s.outline != nil && !s.tried && time.Since(g.spreadAt(at).stirred) < g.pause()/2
+}
+
+// has reports whether so many of the first chunks are all here.
+func (s *stream) has(chunks int) bool {
+	return !slices.ContainsFunc(s.chunks[:chunks], func(f frame) bool { return f == nil })
+}

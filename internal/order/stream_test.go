@@ -1,0 +1,327 @@
+package order
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cometbft/cometbft/types"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
+)
+
+// A streamer plays the first proposer, and streams a block of several chunks to its victim.
+type streamer struct {
+	script
+	parts  *types.PartSet
+	id     types.BlockID
+	chunks [][]byte
+	peers  []*peer
+}
+
+func newStreamer(t *testing.T) *streamer {
+	s := &streamer{script: script{newLiar(t, func(cfg *Config) { cfg.Pace = patience })}}
+	s.parts, s.id = s.makeBlock(strings.Repeat("x", 100<<10))
+	s.chunks, s.peers = slices.Collect(slices.Chunk(appendParts(nil, s.parts), chunkBytes)), fakePeers(s.victim, 3)
+	return s
+}
+
+// sign makes a frame of the first height's stream with the key of some turn's proposer.
+func (s *streamer) sign(turn int64, k kind, number int, contents []byte) frame {
+	return streamFrame(s.victim.chain.latest(), s.member(turn).Key, k, 1, number, contents)
+}
+
+func (s *streamer) send(p *peer, k kind, number int, contents []byte) {
+	s.from(p, k, s.sign(0, k, number, contents).body())
+}
+
+// propose sends an outline that names the chunks in order, and the proposal.
+func (s *streamer) propose(p *peer) {
+	s.send(p, kindOutline, len(s.chunks), outlineContents(nil, []span{{0, int(s.parts.ByteSize())}}))
+	s.from(p, kindProposal, s.proposal(s.id))
+}
+
+func (s *streamer) hasBlock() bool {
+	time.Sleep(time.Millisecond)
+	return s.victim.consensus.GetRoundState().ProposalBlock.HashesTo(s.id.Hash)
+}
+
+// supplyParts waits until the victim pulls the block's parts from a peer that says that it has them all, and sends them.
+func (s *streamer) supplyParts(p *peer) {
+	s.from(p, kindWhole, nil)
+	s.await("a pull", func() bool { return sentTo(s.victim, p)[kindPull] == firstParts(s.parts.Total()) })
+	for _, part := range partsOf(s.parts) {
+		s.from(p, kindPart, partFrame(position{height: 1}, part).body())
+	}
+}
+
+// kindsSent counts the frames that the victim now sends a peer.
+func (s *streamer) kindsSent(p *peer) map[kind]int {
+	counts := map[kind]int{}
+	frames, _ := s.victim.gossip.outgoing(p)
+	for _, f := range frames {
+		counts[frame(f).kind()]++
+	}
+	return counts
+}
+
+func TestABlockIsRebuiltWhicheverPieceComesLast(t *testing.T) {
+	for last := range 3 {
+		virtual.RunParallel(t, fmt.Sprint(last), func(t *testing.T) {
+			s := newStreamer(t)
+			p := s.peers[0]
+			for number, chunk := range s.chunks[1:] {
+				s.send(p, kindChunk, number+1, chunk)
+			}
+			pieces := []func(){
+				func() { s.send(p, kindChunk, 0, s.chunks[0]) },
+				func() {
+					s.send(p, kindOutline, len(s.chunks), outlineContents(nil, []span{{0, int(s.parts.ByteSize())}}))
+				},
+				func() { s.from(p, kindProposal, s.proposal(s.id)) },
+			}
+			pieces[(last+1)%3]()
+			if pieces[(last+2)%3](); s.hasBlock() {
+				t.Fatal("consensus has the block before all is here")
+			}
+			if pieces[last](); !s.hasBlock() {
+				t.Fatal("consensus lacks the block")
+			}
+		})
+	}
+}
+
+func TestALaneIsJoinedOnceAndItsChunksGoOnlyToThoseWhoJoin(t *testing.T) {
+	virtual.Parallel(t, func(t *testing.T) {
+		s := newStreamer(t)
+		first, second, child := s.peers[0], s.peers[1], s.peers[2]
+		s.send(first, kindLane, 0, nil)
+		s.send(second, kindLane, 0, nil)
+		if a, b, c := s.kindsSent(first), s.kindsSent(second), s.kindsSent(child); a[kindJoin] != 1 || len(a) != 1 || len(b) != 0 || c[kindLane] != 1 {
+			t.Errorf("it sends %v, %v and %v", a, b, c)
+		}
+		lane := onePart(0)
+		s.send(first, kindChunk, 0, s.chunks[0])
+		s.send(first, kindChunk, 1, s.chunks[1])
+		for want := range 2 { // Joining again brings no second copy.
+			s.from(child, kindJoin, lane[:])
+			if a, b := s.kindsSent(second)[kindChunk], s.kindsSent(child)[kindChunk]; a != 0 || b != 1-want {
+				t.Errorf("it passes on %d and %d chunks", a, b)
+			}
+		}
+	})
+}
+
+func TestANodeThatCannotRebuildABlockPullsItsParts(t *testing.T) {
+	for name, spoil := range map[string]func(*streamer){
+		"a relay withholds a chunk":       func(s *streamer) { s.chunks[1] = nil },
+		"the proposer signed two streams": func(s *streamer) { s.chunks[1] = bytes.ToUpper(s.chunks[1]) },
+		"the outline is junk":             func(s *streamer) { s.send(s.peers[0], kindOutline, 0, []byte{0xff}) },
+	} {
+		virtual.RunParallel(t, name, func(t *testing.T) {
+			s := newStreamer(t)
+			spoil(s)
+			for number, chunk := range s.chunks {
+				if chunk != nil {
+					s.send(s.peers[0], kindChunk, number, chunk)
+				}
+			}
+			if s.propose(s.peers[0]); s.victim.consensus.GetRoundState().ProposalBlock != nil {
+				t.Fatal("consensus has a block")
+			}
+			if s.supplyParts(s.peers[1]); !s.hasBlock() {
+				t.Fatal("consensus lacks the block")
+			}
+		})
+	}
+}
+
+func TestARebuiltBlockIsServedInPartsOnlyToAPeerThatAsks(t *testing.T) {
+	virtual.Parallel(t, func(t *testing.T) {
+		s := newStreamer(t)
+		liar, stalled, all := s.peers[0], s.peers[1], firstParts(s.parts.Total())
+		s.propose(liar)
+		s.from(liar, kindSupply, all[:]) // If that were taken up and passed on, the whole network would carry the block twice.
+		for number, chunk := range s.chunks {
+			s.send(liar, kindChunk, number, chunk)
+		}
+		if a, b := s.kindsSent(liar), s.kindsSent(stalled); a[kindPull]+b[kindSupply]+b[kindPart] > 0 || b[kindWhole] != 1 {
+			t.Errorf("it sends %v and %v", a, b)
+		}
+		s.hear(0, precommit, s.id, turnL, turnB, turnC)
+		// Its peers may well ask only after it has moved on.
+		s.await("the next height", func() bool { return s.victim.Head() == 1 })
+		time.Sleep(time.Millisecond)
+		if s.from(stalled, kindPull, all[:]); sentTo(s.victim, stalled)[kindPart] != all {
+			t.Error("it does not serve the parts")
+		}
+	})
+}
+
+func TestOnlyTheProposerCanSignAStream(t *testing.T) {
+	virtual.Parallel(t, func(t *testing.T) {
+		s := newStreamer(t)
+		for _, k := range []kind{kindLane, kindChunk, kindOutline} {
+			otherKind, otherHeight := s.sign(0, kindLane+kindChunk-min(k, kindChunk), 0, nil), s.sign(1, k, 0, nil)
+			otherKind[0] = byte(k)
+			binary.BigEndian.PutUint64(otherHeight[1:], 2) // which is that member's turn
+			forgeries := []frame{s.sign(1, k, 0, nil), otherKind, s.sign(0, k, maxChunks, nil), newFrame(k, position{height: 1}, nil)}
+			if k != kindOutline {
+				forgeries = append(forgeries, otherHeight)
+			}
+			for i, f := range forgeries {
+				if _, err := s.victim.gossip.receive(s.peers[0], f); !errors.Is(err, errJunk) {
+					t.Errorf("forgery %d of kind %d: %v", i, k, err)
+				}
+			}
+		}
+		if sent := s.kindsSent(s.peers[1]); len(sent) > 0 {
+			t.Errorf("it passes on %v", sent)
+		}
+	})
+}
+
+func TestLyingProposersCanMakeANodeHoldOnlyTwoStreams(t *testing.T) {
+	virtual.Parallel(t, func(t *testing.T) {
+		s, held := newStreamer(t), 0
+		r := s.victim.chain.latest()
+		for height := range int64(10) {
+			for number := range 2 * maxChunks {
+				f := streamFrame(r, s.member(height).Key, kindChunk, height+1, number%maxChunks, fmt.Append(nil, number))
+				news, err := s.victim.gossip.receive(s.peers[0], f)
+				if s.must(err); news {
+					held++
+				}
+			}
+		}
+		if held != 2*maxChunks {
+			t.Errorf("it holds %d chunks", held)
+		}
+	})
+}
+
+func TestAnOutlineStandsForNoMoreThanItsChunksOrABlock(t *testing.T) {
+	full := bytes.Repeat([]byte("a"), chunkBytes)
+	expand := func(contents []byte) []byte {
+		return outline(newFrame(kindOutline, position{}, append(make([]byte, streamHeaderBytes), contents...))).expand([][]byte{full, []byte("bc")})
+	}
+	if got := expand(outlineContents([]byte("de"), []span{{2*chunkBytes + 1, 1}, {chunkBytes - 1, 3}})); string(got) != "eabc" {
+		t.Errorf("it stands for %q", got)
+	}
+	for name, contents := range map[string][]byte{
+		"past a short chunk":  outlineContents(nil, []span{{chunkBytes, 3}}),
+		"past the last chunk": outlineContents(nil, []span{{3 * chunkBytes, 1}}),
+		"an empty span":       outlineContents(nil, []span{{0, 1}, {0, 0}}),
+		"a negative span":     outlineContents(nil, []span{{0, 1}, {1, -1}}),
+		"half a span":         append(outlineContents(nil, []span{{0, 1}}), 0),
+		"a long last chunk":   {9, 0},
+		"more than a block":   outlineContents(nil, slices.Repeat([]span{{0, chunkBytes}}, maxEncodedBlockBytes/chunkBytes+1)),
+	} {
+		if got := expand(contents); got != nil {
+			t.Errorf("%s stands for %d bytes", name, len(got))
+		}
+	}
+}
+
+// A busyNetwork is large enough for streams, and each of its nodes answers every block with enough bytes.
+type busyNetwork struct {
+	*cluster
+	roster *roster
+	failed failedRounds
+}
+
+func newBusyNetwork(t *testing.T, adjust func(*Config)) *busyNetwork {
+	const size = 10
+	n := &busyNetwork{cluster: newCluster(t, size)}
+	n.roster = newRoster(n.configs[0])
+	for i := range n.configs {
+		n.configs[i].GatherEach, n.configs[i].Pace = longestGathering/size, 0
+		adjust(&n.configs[i])
+	}
+	n.configs[0].Watch = &n.failed
+	n.wire()
+	for _, node := range n.run().nodes {
+		go func() {
+			for height := node.Head(); node.Append(fmt.Append(make([]byte, 2*chunkBytes/size), node.cfg.Self, height)) == nil; height++ {
+				_, _ = node.Block(context.Background(), height+1) // If it fails, so does Append.
+			}
+		}()
+	}
+	n.block(0, n.nodes[0].Head()+5)
+	return n
+}
+
+// streamed reports whether a node rebuilt its last block, and has had no use for the parts.
+func streamed(node *Comet) bool {
+	g := node.gossip
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.previous.spreads[0].unshelved != nil
+}
+
+func TestLargeBlocksTravelAsStreamsAndACensorStillCostsAnEntryOneTurn(t *testing.T) {
+	virtual.Parallel(t, func(t *testing.T) {
+		var censor atomic.Int64
+		censor.Store(-1)
+		n := newBusyNetwork(t, func(cfg *Config) {
+			self := int64(cfg.Self)
+			cfg.Select = func(entries [][]byte) [][]byte { // It has streamed the entry by now.
+				return slices.DeleteFunc(entries, func(e []byte) bool { return self == censor.Load() && bytes.HasPrefix(e, []byte("entry")) })
+			}
+		})
+		for range n.roster.size() {
+			head := n.nodes[0].Head() + 1
+			n.block(0, head)
+			censor.Store(int64(n.roster.proposer(int64(head))))
+			if b := n.find(0, n.append(0)); b.Height != head+2 {
+				t.Errorf("an entry from after block %d is in block %d", head, b.Height)
+			}
+			for i, node := range n.nodes {
+				if !streamed(node) {
+					t.Errorf("node %d got a block in parts", i)
+				}
+			}
+		}
+		n.agree(n.all()...)
+	})
+}
+
+func TestAProposerThatStopsJustBeforeItsTurnIsSoonPassedOver(t *testing.T) {
+	for name, turnsBefore := range map[string]uint64{"before its stream begins": 1, "while it streams": 0} {
+		virtual.RunParallel(t, name, func(t *testing.T) {
+			n := newBusyNetwork(t, func(cfg *Config) {
+				cfg.Gather = func(context.Context, uint64) { time.Sleep(20 * time.Millisecond) }
+			})
+			height := n.nodes[0].Head() + 2*lookahead
+			for n.roster.proposer(int64(height-1)) == 0 || n.roster.proposer(int64(height-2)) == 0 {
+				height++
+			}
+			stopped := n.roster.proposer(int64(height - 1))
+			n.block(0, height-1-turnsBefore)
+			n.partition(func(a, _ int) bool { return a == stopped })
+			last, next := n.block(0, height-1), n.block(0, height)
+			if took := next.Time.Sub(last.Time); next.Proposer == stopped || took > longestGathering {
+				t.Errorf("member %d stopped, and member %d's block came after %v", stopped, next.Proposer, took)
+			}
+		})
+	}
+}
+
+func TestAProposerThatAnswersMayGatherForAsLongAsEver(t *testing.T) {
+	virtual.Parallel(t, func(t *testing.T) {
+		n := newBusyNetwork(t, func(cfg *Config) {
+			cfg.Gather = func(ctx context.Context, _ uint64) { <-ctx.Done() }
+		})
+		n.failed.count.Store(0)
+		if n.block(0, n.nodes[0].Head()+10); n.failed.count.Load() > 0 {
+			t.Errorf("%d rounds failed", n.failed.count.Load())
+		}
+	})
+}

@@ -1,0 +1,44 @@
+package order
+
+import (
+	"sync"
+	"time"
+)
+
+// A proposer that waits for the responses to the last block makes a step one block long, and not two. But it puts the
+// reader's work between every two blocks, and longer blocks bring more of that work. So waiting pays only while the reader is
+// mostly idle. The shares at which that changes were measured in journal/spreading-ahead.md.
+const (
+	heavyShare, lightShare = 0.4, 0.3
+	// workloadMemory is about how far back the share is reckoned.
+	workloadMemory = 4 * time.Second
+)
+
+// A Workload tells a log's reader whether its [Config.Gather] should wait. The zero value is ready, and safe for concurrent use.
+type Workload struct {
+	mu    sync.Mutex
+	last  time.Time // the date of the last block
+	share float64   // of the log's time that the reader has lately spent on its blocks
+	heavy bool
+}
+
+// Note takes a block's date, and how long the reader needed before it could respond.
+// It goes by the log's time, so a reader that is catching up seems no busier than the rest.
+func (w *Workload) Note(date time.Time, took time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	interval := min(date.Sub(w.last), workloadMemory)
+	if w.last = date; interval <= 0 {
+		return
+	}
+	// No block counts for more than its interval, or one pause of this machine would tell for long.
+	w.share += (min(took, interval).Seconds() - w.share*interval.Seconds()) / workloadMemory.Seconds()
+	w.heavy = w.share > heavyShare || w.heavy && w.share > lightShare
+}
+
+// IsHeavy reports whether the reader is too busy for responses to be worth waiting for.
+func (w *Workload) IsHeavy() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.heavy
+}
