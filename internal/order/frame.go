@@ -45,6 +45,7 @@ const (
 	kindJoin    // asks for a stream's chunks in some lanes
 	kindChunk   // some bytes of a stream
 	kindOutline // says how a stream makes up the proposed block; see outline.go
+	kindSeal    // of the height given; see beside.go
 )
 
 // A position is a round of a height.
@@ -93,6 +94,7 @@ func gossipLimits(numbers int) limits {
 		kindProposal: maxSignedBytes, kindVote: maxSignedBytes, kindPolka: majorityBytes, kindCommit: majorityBytes,
 		kindVotes: choiceBytes + numbers*rowBytes, kindTally: ed25519.SignatureSize + choiceBytes + numbers*rowBytes,
 		kindLane: streamHeaderBytes, kindJoin: len(stripe{}), kindChunk: streamHeaderBytes + chunkBytes, kindOutline: streamHeaderBytes + maxOutlineBytes,
+		kindSeal: MaxSealBytes,
 		kindPart: maxPartBytes, kindDecided: maxDecidedBytes, kindDemand: demandHeaderBytes + maxDemanded,
 	}
 }

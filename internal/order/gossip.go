@@ -34,6 +34,7 @@ type gossip struct {
 	// checkingDemand keeps links that bring the same demands at once from each checking them.
 	checkingDemand sync.Mutex
 	draft          *draft // for consensus's goroutine alone
+	flooded        flooded
 
 	// Consensus takes mu while holding its own lock, so never call it under mu.
 	mu             sync.Mutex

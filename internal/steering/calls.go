@@ -11,7 +11,7 @@ const wideCall = 64
 
 // seat makes the call that a forecast wants, if the budget allows.
 func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Question) {
-	called, seats, spare := v.Seats(), want.seats, want.needed
+	called, seats := v.Seats(), want.seats
 	if v.OnWordings() && called <= wideCall {
 		seats = min(seats, 2*wideCall)
 	}
@@ -23,13 +23,7 @@ func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Questio
 		return
 	}
 	s.lane(p.Payer).Calls.note(v.Hearing, seats-called)
-	urgent := s.isUrgent(v, p, seats, waiting[0])
-	switch {
-	case urgent:
-		spare = seats
-	case s.readsLean(v, seats, waiting[0]):
-		spare = 0
-	}
+	spare, urgent := s.haste(v, p, seats, want.needed, waiting[0])
 	s.k.Hurry(v.Hearing, urgent)
 	s.lookAhead(v, seats)
 	s.markOverdue(v, p)
@@ -44,6 +38,17 @@ func (s *Steering) callSeats(h *kernel.Hearing, seats, spare int) {
 	called := h.Seats()
 	s.k.Seat(h, seats, spare)
 	s.is.Budget.spend(h.Seats() - called)
+}
+
+// haste returns from which seat those of a call read no more sites than they must, and whether they are urgent.
+func (s *Steering) haste(v *survey, p *plan, seats, needed int, q *kernel.Question) (spare int, urgent bool) {
+	switch {
+	case s.isUrgent(v, p, seats, q):
+		return seats, true
+	case s.readsLean(v, seats, q):
+		return 0, false
+	}
+	return needed, false
 }
 
 // isUrgent reports whether all the seats of a call should read every site at once. The longest waits are those

@@ -11,6 +11,7 @@
 //	repeats.go     when the same draw reads again
 //	forecast.go    how many seats will probably be enough
 //	calls.go       calling them
+//	early.go       foreseeing a first call, from a seal that has come ahead of the log
 //	hints.go       starting early on what will follow a count
 //	late.go        when to wait for late seats instead
 //	outsized.go    which votes are too long to be worth opening

@@ -63,7 +63,7 @@ func Lying(h *home.Home, s *scenario.Scenario, now func() time.Duration) (node.H
 		},
 		Duties: p.duties,
 		Send:   p.send,
-		Log:    func(cfg *order.Config) { cfg.Clock, cfg.Select = clock, p.choose },
+		Log:    func(cfg *order.Config) { cfg.Clock, cfg.Select, cfg.PassSeal = clock, p.choose, p.PassSeal },
 		HTTP:   p.Serve,
 	}, nil
 }
