@@ -77,6 +77,8 @@ Those are from one run of `BenchmarkClaim` in `rules/ledger`, on a busy machine.
 | The ledger's 14 properties, against an oracle that tries every choice of incidents, with spans from a moment to a year, and undated ones | None broke, in 10,000 cases each |
 | The hindsight rules that need no watch, on 2,000 new lives each, both plain and crowded | None broke |
 | The same rules with vague spans, on 600 new lives each | None broke. A run on 2,000 was cut off by the time limit of `go test`. A rule on watches did break with such spans, which was [LIFE8](bugs/LIFE8-a-vague-loss-hides-a-lesser-one.md) |
+| All the rules, with the stricter `limits` and `invented`, on 1,000 new lives each, and on 300 with vague spans | Only `repeat` broke, once, by a fault of its own: see the end of this page |
+| `limits`, with a fault planted that carries a deductible over a renewal | 14 of 200 lives broke it |
 | The 39 scripts of earlier bugs of payment, on real processes | 34 pass. PAY2 and PAY11 ask for totals that were changed on purpose, and PAY14 for a template that is now refused. [LEAD21](bugs/LEAD21-an-early-claim-outlives-a-lowered-payout.md) and [OLD10](bugs/OLD10-one-reading-passed-three-counts.md) show what they did before, which their pages call limits |
 | `consortium`, once, in simulated time | All 251,791 that were owed were paid, the last after 76 s, where the limit is 90 |
 
@@ -124,3 +126,4 @@ Other tests changed in what they ask, and in no total.
 - The hindsight rules have lost their waivers for chains, for close calls at the edge of the hours, for rounding and for doubts in `order`, which now asks for equal totals unless a span was still running or an edition was replaced. `same_terms` asked that later changes never matter. It now asks that they never pay less than a cancellation would, and that a cancellation takes nothing.
   `limits` at first held the total only to the sum of the periods' highest limits. It now tries every choice of a life's true losses, by the rules of POLICIES.md, and asks for exactly that sum. A vague date may give less, and an invented loss more. `invented` now allows no exception for what a payer claims, and takes lives with a deductible or a `keep` too. Neither found a new bug.
   `repeat` took the losses' true order for the order of claims. A vague loss may be a later part of one that truly came after it, and the rule says to claim it again. One life in 300 broke it so. It now claims such a loss again first. `shares` expects a move of the share behind an aggregate deductible to be refused.
+- `scripts/check-long` had never run the hindsight tests. It picks tests by the function that calls `known.Long`, and that was their helper. Each test now calls it. The rules named `watch` try a quarter as many lives, since they took most of the time.

@@ -34,6 +34,7 @@ func (p *play) upgrade() {
 // A replay of a policy's results must give it the ledger that it had, as far as any claim can tell.
 func TestHindsightOfAnUpgrade(t *testing.T) {
 	known.Long(t)
+	known.Long(t)
 	rules := map[string]func(testing.TB, life) string{"replay": func(t testing.TB, l life) string {
 		if l.Pays != "" {
 			return ""
