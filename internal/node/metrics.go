@@ -25,6 +25,7 @@ type metrics struct {
 
 	applySeconds, appendSeconds                        prometheus.Histogram
 	batches, skipped, seals, broughtSeals, falseShares prometheus.Counter
+	earlySeals                                         prometheus.Counter
 	final, undetermined                                prometheus.Counter
 	answerSeconds, waitSeconds                         prometheus.Histogram
 	questionTokens                                     prometheus.Histogram
@@ -90,6 +91,7 @@ func newMetrics(n *node) *metrics {
 	})
 	pulse("pressure_seconds", "How long new work would queue for the middle validator's model.", func(p steering.Pulse) float64 { return p.Pressure.Seconds() })
 	pulse("step_seconds", "Typical time from a duty to its record on the log.", func(p steering.Pulse) float64 { return p.Step.Seconds() })
+	pulse("congestion_share", "Share of the busiest applications' new questions that is refused, since blocks are slow and large.", func(p steering.Pulse) float64 { return p.Congestion })
 	pulse("missed_share", "Share of first seats that are late, or differ from the others.", func(p steering.Pulse) float64 { return p.Misses })
 	gauge("validators", "Validators in the network.", func() float64 { return float64(n.replica.Epoch().Size()) })
 	gauge("epoch", "The number of the present epoch; the genesis is 0.", func() float64 { return float64(n.replica.Epoch().Number) })
@@ -139,6 +141,7 @@ func newMetrics(n *node) *metrics {
 		scrubs:       counter("scrubs_total", "Times that all the data on disk has been read and found sound."),
 		seals:        counter("seals_total", "Heights sealed."),
 		broughtSeals: counter("brought_seals_total", "Seals that proposers had combined for the others."),
+		earlySeals:   counter("early_seals_total", "Seals that this node had before the blocks that carried them."),
 		falseShares:  counter("false_shares_total", "Times that a validator was blamed for a seal share."),
 		final:        counter("final_total", "Questions that ended final."),
 		undetermined: counter("undetermined_total", "Questions that ended undetermined."),
