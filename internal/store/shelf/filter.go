@@ -12,7 +12,7 @@ type filter []atomic.Uint64
 
 const (
 	keysInAWord = 4       // at which one key in 200 that is not there gets past
-	layerKeys   = 1 << 17 // with more, a layer's filter only helps less
+	layerKeys   = 1 << 17 // about as many as a busy network saves at once
 	mostKeys    = 1 << 24 // on a disk that has a filter, of up to 4 bytes a key
 )
 

@@ -3,46 +3,22 @@ package shelf
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/google/btree"
 )
 
 // A row without a value has been deleted.
 type row struct{ key, value []byte }
 
-// An entry is a row in a layer. Its head is the start of its key, so that a search
-// seldom has to follow a pointer, which would miss the processor's cache.
-type entry struct {
-	head [2]uint64
-	row
-}
-
-func entryOf(r row) entry {
-	var head [16]byte
-	copy(head[:], r.key)
-	return entry{[2]uint64{binary.BigEndian.Uint64(head[:8]), binary.BigEndian.Uint64(head[8:])}, r}
-}
-
-func (e entry) before(other entry) bool {
-	switch {
-	case e.head[0] != other.head[0]:
-		return e.head[0] < other.head[0]
-	case e.head[1] != other.head[1]:
-		return e.head[1] < other.head[1]
-	}
-	return bytes.Compare(e.key, other.key) < 0
-}
-
 // A Layer is what changed between two checkpoints.
 type Layer struct {
-	rows  *btree.BTreeG[entry]
-	keys  filter
+	rowSet
+	order order
 	bytes uint64
 
 	summed chan struct{} // closed once the rest is known
+	sorted []entry       // all its rows
 	mark   mark
 	err    error
 }
@@ -51,35 +27,24 @@ type Layer struct {
 const rowBytes = 120
 
 func newLayer() *Layer {
-	const degree = 32
-	return &Layer{rows: btree.NewG(degree, entry.before), keys: newFilter(layerKeys), summed: make(chan struct{})}
+	l := &Layer{summed: make(chan struct{})}
+	l.order.begin(&l.rowSet)
+	return l
 }
 
 func (l *Layer) set(key, value []byte) {
-	l.bytes += uint64(rowBytes + len(key) + len(value))
-	l.keys.add(hashOf(key))
-	old, replaced := l.rows.ReplaceOrInsert(entryOf(row{bytes.Clone(key), value}))
-	if replaced {
-		l.bytes -= uint64(rowBytes + len(key) + len(old.value))
+	r, isNew := l.place(key)
+	if isNew {
+		l.bytes += uint64(rowBytes + len(key))
+		l.order.expect(l.entry(len(l.rows) - 1))
 	}
-}
-
-// firstBefore returns its first row from a key on, if that comes before the best so far.
-func (l *Layer) firstBefore(from []byte, best row) row {
-	l.rows.AscendRange(entryOf(row{key: from}), entryOf(best), func(e entry) bool {
-		best = e.row
-		return false
-	})
-	return best
+	l.bytes, r.value = l.bytes+uint64(len(value))-uint64(len(r.value)), value
 }
 
 func find(layers []*Layer, key []byte) (value []byte, changed bool) {
 	hash := hashOf(key)
 	for _, l := range layers {
-		if !l.keys.mayHave(hash) {
-			continue
-		}
-		if r, found := l.rows.Get(entryOf(row{key: key})); found {
+		if r := l.find(key, hash); r != nil {
 			return r.value, true
 		}
 	}
@@ -95,6 +60,7 @@ func (s *Shelf) Cut(height uint64) *Layer {
 	l, below, before := layers[0], layers[1:], s.mark.Load()
 	s.users.Go(func() {
 		defer close(l.summed)
+		l.sorted = l.sort()
 		if len(below) > 0 {
 			<-below[0].summed
 			before = &below[0].mark
@@ -112,17 +78,17 @@ func (s *Shelf) sumUp(l *Layer, below []*Layer) error {
 	if err != nil {
 		return err
 	}
-	l.rows.Ascend(func(r entry) bool {
+	for i := 0; i < len(l.sorted) && err == nil; i++ {
+		r := l.rows[l.sorted[i].place]
 		old, changed := find(below, r.key)
 		if !changed && s.mayHave(r.key) {
 			old, err = seek(it, r.key)
 		}
 		if !bytes.Equal(old, r.value) {
 			l.mark.remove(row{r.key, old})
-			l.mark.add(r.row)
+			l.mark.add(r)
 		}
-		return err == nil
-	})
+	}
 	return cmp.Or(err, it.Close())
 }
 
@@ -134,7 +100,7 @@ func (l *Layer) Summary() (Summary, error) {
 }
 
 // Rows counts those that were changed or deleted in it.
-func (l *Layer) Rows() int { return l.rows.Len() }
+func (l *Layer) Rows() int { return len(l.rows) }
 
 // Height returns that at which the layer was cut.
 func (l *Layer) Height() uint64 {
@@ -157,13 +123,13 @@ func (s *Shelf) Save(l *Layer) error {
 	batch := s.db.NewBatchWithSize(int(size))
 	defer batch.Close()
 	for i, saved := range layers {
-		saved.rows.Ascend(func(r entry) bool {
+		for _, e := range saved.sorted {
+			r := saved.rows[e.place]
 			if _, replaced := find(layers[:i], r.key); !replaced {
-				s.expect(r.row)
-				write(batch, r.row)
+				s.expect(r)
+				write(batch, r)
 			}
-			return true
-		})
+		}
 	}
 	if err := s.commit(batch, &l.mark); err != nil {
 		return err

@@ -17,8 +17,9 @@ func TestEntriesAreInTheOrderOfTheirKeys(t *testing.T) {
 	}
 	for _, a := range keys {
 		for _, b := range keys {
-			if got := entryOf(row{key: a}).before(entryOf(row{key: b})); got != (bytes.Compare(a, b) < 0) {
-				t.Errorf("%x before %x: got %v", a, b, got)
+			keyOf := func(e entry) []byte { return [][]byte{a, b}[e.place] }
+			if got := compareEntries(entry{headOf(a), 0}, entry{headOf(b), 1}, keyOf); got != bytes.Compare(a, b) {
+				t.Errorf("%x against %x: got %v", a, b, got)
 			}
 		}
 	}

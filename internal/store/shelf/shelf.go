@@ -8,6 +8,8 @@
 //
 //	shelf.go     reading and writing, between checkpoints
 //	layer.go     the changes up to one checkpoint, and saving them
+//	rows.go      finding a layer's row by its key
+//	order.go     reading a layer's rows in order
 //	sum.go       the hash by which a checkpoint covers every row
 //	filter.go    telling quickly that a key is not there
 //	disk.go      the database
