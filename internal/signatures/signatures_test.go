@@ -117,6 +117,16 @@ func TestAVerdictDoesNotDependOnCompany(t *testing.T) {
 	}
 }
 
+func TestForgeriesAreFoundAmongSeveralGroups(t *testing.T) {
+	all, want := slices.Repeat(claims(3), largestGroup), slices.Repeat([]bool{true}, 3*largestGroup)
+	for _, i := range []int{largestGroup - 1, len(all) - 1} {
+		all[i].Message, want[i] = nil, false
+	}
+	if !slices.Equal(Genuine(all), want) {
+		t.Error("some are misjudged")
+	}
+}
+
 func TestKeysOfSmallOrderAreNotSound(t *testing.T) {
 	for _, point := range curve.EIGHT_TORSION {
 		if key := must(point.MarshalBinary()); SoundKey(key) {

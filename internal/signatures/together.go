@@ -14,10 +14,22 @@ import (
 	"github.com/tallyhall/tallyhall/internal/signatures/lanes"
 )
 
-// Genuine is [Claim.Genuine] for each. Hundreds cost a small part as much together. If one is forged, all are then checked alone as well.
+// largestGroup bounds how many signatures one forgery causes to be checked alone. A larger group would be hardly any cheaper.
+const largestGroup = 1024
+
+// Genuine is [Claim.Genuine] for each. Hundreds cost a small part as much together.
 func Genuine(claims []Claim) []bool {
-	genuine := make([]bool, len(claims))
-	equations := make([]equation, len(claims))
+	genuine, groups := make([]bool, len(claims)), (len(claims)+largestGroup-1)/largestGroup
+	equations := make([]equation, min(len(claims), largestGroup))
+	for i := range groups {
+		from, to := i*len(claims)/groups, (i+1)*len(claims)/groups
+		checkGroup(claims[from:to], genuine[from:to], equations)
+	}
+	return genuine
+}
+
+// checkGroup is given room for the equations.
+func checkGroup(claims []Claim, genuine []bool, equations []equation) {
 	wellFormed := 0
 	for i := range claims {
 		if genuine[i] = equations[wellFormed].read(&claims[i]); genuine[i] {
@@ -29,7 +41,6 @@ func Genuine(claims []Claim) []bool {
 			genuine[i] = genuine[i] && claims[i].Genuine()
 		}
 	}
-	return genuine
 }
 
 // An equation is a signature as ZIP 215 reads it: that 8·(R + k·A − s·B) is zero. It does not hold if R is no point.

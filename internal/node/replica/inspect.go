@@ -25,9 +25,9 @@ const recentEntries = 8192
 // Checking ahead is a bet that the hall will ask, and the hall stops asking
 // about a validator that floods it. These bound what the bet can lose.
 const (
-	maxAhead   = 8192 // requests in a block
-	maxUnasked = 64   // of one validator's in a block; past it, none of its own are checked ahead
-	wariness   = 1000 // for this many blocks
+	maxAhead   = 1 << 15 // requests in a block: all that a full one has, unless they are bundled
+	maxUnasked = 64      // of one validator's in a block; past it, none of its own are checked ahead
+	wariness   = 1000    // for this many blocks
 )
 
 // An Inspector checks signatures and reads votes, which is much of the work of a block. It
