@@ -23,7 +23,7 @@ type plan struct {
 
 // goal gives way to a process that needs more than the most, which would otherwise spend all its time collecting.
 func (p plan) goal(live int64) int64 {
-	const leastGrowth = 70 // per cent
+	const leastGrowth = 50 // per cent
 	return max(min(max(live+live*p.growth/100, p.least), p.most), live+live*leastGrowth/100)
 }
 

@@ -12,7 +12,7 @@ func TestTheGoalIsSteadyInALargeNetworkAndSmallInASmallOne(t *testing.T) {
 	for _, c := range []struct {
 		validators int
 		live, want int64 // MiB
-	}{{4, 50, 150}, {4, 800, 1750}, {400, 50, 1750}, {400, 1000, 1750}, {1000, 50, 1750}, {400, 2000, 3400}} {
+	}{{4, 50, 150}, {4, 800, 1750}, {400, 50, 1750}, {400, 1000, 1750}, {1000, 50, 1750}, {400, 1150, 1750}, {400, 2000, 3000}} {
 		if got := planFor(c.validators).goal(c.live<<20) >> 20; got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}

@@ -106,7 +106,10 @@ type draft struct {
 
 const (
 	// leastReplay is the log, in bytes, that is never worth a checkpoint by itself.
-	leastReplay = 32 << 20
+	// It is about a minute of the peak, and takes a node a quarter of a minute to apply again.
+	leastReplay = 128 << 20
+	// A checkpoint of leastLarge bytes is not followed by another just because an interval ends soon after.
+	leastLarge = 16 << 20
 	// leastUnsaved is the same for changes to the shelf, which wait in memory for one.
 	leastUnsaved = 96 << 20
 	// Nodes are given leastEncoding to encode one, and encodingAByte more for each that it is
@@ -127,7 +130,7 @@ func (r *Replica) checkpointDue(before, now certificate.Moment) bool {
 	if r.hall.Books().IsClosed() { // Its clock stands still.
 		return now.Unix/every.Milliseconds() > before.Unix/every.Milliseconds()
 	}
-	followsALargeOne := 2*r.last.size > leastReplay && now.Clock < r.lastTaken+every/2
+	followsALargeOne := r.last.size > leastLarge && now.Clock < r.lastTaken+every/2
 	isTime := now.Clock/every > before.Clock/every && !followsALargeOne
 	return isTime || r.logBytes.Load()-r.last.logBytes > max(2*r.last.size, leastReplay) ||
 		r.store.Shelf.Unsaved() > max(r.last.size, leastUnsaved)
