@@ -27,8 +27,8 @@ func holdTogether(t *testing.T, claims []Claim) bool {
 		}
 	}
 	terms := weigh(equations)
-	holds := sumIsSmall(terms)
-	if lanes.Available && lanes.SumIsSmall(terms) != holds {
+	holds := sumIsSmall(terms, len(claims))
+	if lanes.CanSum && lanes.SumIsSmall(terms) != holds {
 		t.Fatalf("the library says %v of %d signatures, and the lanes do not", holds, len(claims))
 	}
 	return holds
@@ -124,6 +124,12 @@ func TestForgeriesAreFoundAmongSeveralGroups(t *testing.T) {
 	}
 	if !slices.Equal(Genuine(all), want) {
 		t.Error("some are misjudged")
+	}
+}
+
+func TestTheLibraryTakesPointsFromTheLanes(t *testing.T) {
+	if lanes.CanDecompress && !takesCoordinates {
+		t.Error("it lays them out otherwise, so signatures take half as long again")
 	}
 }
 

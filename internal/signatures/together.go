@@ -15,7 +15,7 @@ import (
 )
 
 // largestGroup bounds how many signatures one forgery causes to be checked alone. A larger group would be hardly any cheaper.
-const largestGroup = 1024
+const largestGroup = 4096
 
 // Genuine is [Claim.Genuine] for each. Hundreds cost a small part as much together.
 func Genuine(claims []Claim) []bool {
@@ -65,10 +65,10 @@ func (e *equation) read(c *Claim) bool {
 
 func allHold(equations []equation) bool {
 	const leastInLanes = 6 // They cost as much to start as about three signatures do in the library.
-	if lanes.Available && len(equations) >= leastInLanes {
+	if lanes.CanSum && len(equations) >= leastInLanes {
 		return lanes.SumIsSmall(weigh(equations))
 	}
-	return sumIsSmall(weigh(equations))
+	return sumIsSmall(weigh(equations), len(equations))
 }
 
 // weigh returns the terms of one weighted sum of the equations. The weights have 127 bits and
@@ -142,19 +142,4 @@ func putWords(to []byte, words []uint64) {
 	for i, word := range words {
 		binary.LittleEndian.PutUint64(to[8*i:], word)
 	}
-}
-
-// sumIsSmall is [lanes.SumIsSmall] for any processor.
-func sumIsSmall(terms []lanes.Term) bool {
-	factors, points := make([]*scalar.Scalar, len(terms)), make([]*curve.EdwardsPoint, len(terms))
-	for i := range terms {
-		factors[i], points[i] = must(scalar.NewFromBits(terms[i].Factor[:])), new(curve.EdwardsPoint)
-		compressed := curve.CompressedEdwardsY(terms[i].Point)
-		if key, _ := expanded.Peek(compressed); key != nil {
-			points[i].Set(&key.point)
-		} else if _, err := points[i].SetCompressedY(&compressed); err != nil {
-			return false
-		}
-	}
-	return new(curve.EdwardsPoint).MultiscalarMulVartime(factors, points).IsSmallOrder()
 }

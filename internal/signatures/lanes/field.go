@@ -10,7 +10,7 @@ const (
 
 // An element is eight numbers modulo p = 2^255 - 19, one in each lane. A number is five limbs of 51 bits, the lowest first.
 //
-// Invariant: each limb is under 2^51 + 2^18. The multiplier reads only 52 bits of it.
+// Invariant: each limb is under 2^51 + 2^43. IFMA reads only 52 bits of it.
 type element [5][width]uint64
 
 type limbs [5]uint64

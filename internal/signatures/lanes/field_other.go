@@ -2,10 +2,10 @@
 
 package lanes
 
-// Available reports whether this processor has the instructions. Nothing else here may be called without them.
-const Available = false
+// These say which of the package's functions this processor has the instructions for. No other may be called.
+var CanDecompress, CanSum bool
 
-const unavailable = "lanes: a caller must heed Available"
+const unavailable = "lanes: a caller must heed CanDecompress and CanSum"
 
 func multiply(_, _, _ *element)            { panic(unavailable) }
 func square(_, _ *element, _ int)          { panic(unavailable) }

@@ -14,12 +14,28 @@ import (
 
 var prime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19))
 
-const limbBound = 1<<limbBits + 1<<18
+const limbBound = 1<<limbBits + 1<<43
 
-func needLanes(tb testing.TB) {
-	if !Available {
-		tb.Skip("this processor lacks AVX-512 IFMA")
+func needIFMA(t *testing.T) {
+	if !CanSum {
+		t.Skip("this processor lacks AVX-512 IFMA")
 	}
+}
+
+// eachWay runs a test with each set of instructions that the processor has.
+func eachWay(t *testing.T, test func(*testing.T)) {
+	t.Run("IFMA", func(t *testing.T) {
+		needIFMA(t)
+		test(t)
+	})
+	t.Run("AVX2", func(t *testing.T) {
+		if !CanDecompress {
+			t.Skip("this processor lacks AVX2")
+		}
+		defer func(was bool) { CanSum = was }(CanSum)
+		CanSum = false
+		test(t)
+	})
 }
 
 func valueOf(n limbs) *big.Int {
@@ -52,8 +68,9 @@ func awkward(random *rand.Rand) (e element) {
 	return e
 }
 
-func TestArithmeticAgreesWithBigNumbers(t *testing.T) {
-	needLanes(t)
+func TestArithmeticAgreesWithBigNumbers(t *testing.T) { eachWay(t, testArithmetic) }
+
+func testArithmetic(t *testing.T) {
 	random := known.Random(t)
 	for range 5000 {
 		a, b := awkward(random), awkward(random)
@@ -107,7 +124,7 @@ func balanced(random *rand.Rand, n int) (terms []Term) {
 }
 
 func TestASumIsSmallJustIfItsTermsCancel(t *testing.T) {
-	needLanes(t)
+	needIFMA(t)
 	random := known.Random(t)
 	for n := 2; n < 70; n++ {
 		terms := balanced(random, n)
@@ -125,8 +142,9 @@ func TestASumIsSmallJustIfItsTermsCancel(t *testing.T) {
 	}
 }
 
-func TestPointsAreReadAsTheLibraryReadsThem(t *testing.T) {
-	needLanes(t)
+func TestPointsAreReadAsTheLibraryReadsThem(t *testing.T) { eachWay(t, testReading) }
+
+func testReading(t *testing.T) {
 	random := known.Random(t)
 	var encodings [][32]byte
 	for low := range 256 { // Those near 0 and near p, with either sign, include all that are not canonical.
@@ -138,14 +156,25 @@ func TestPointsAreReadAsTheLibraryReadsThem(t *testing.T) {
 	}
 	for _, encoded := range encodings {
 		point, err := decompress(encoded)
-		if onCurve := SumIsSmall([]Term{{Point: encoded}}); onCurve != (err == nil) {
-			t.Fatalf("%x is on the curve: %v; the library says %v", encoded, onCurve, err)
-		} else if !onCurve {
+		place := random.IntN(width + 2)
+		points := Decompress(append(make([]Term, place), Term{Point: encoded}))
+		if (points != nil) != (err == nil) || CanSum && SumIsSmall([]Term{{Point: encoded}}) != (err == nil) {
+			t.Fatalf("%x gives %x; the library says %v", encoded, points, err)
+		} else if err != nil {
 			continue
 		}
+		x, y := valueOf(points[place].X), valueOf(points[place].Y)
+		got := new(big.Int).SetBit(y, 255, x.Bit(0)).FillBytes(make([]byte, 32))
+		slices.Reverse(got)
+		xx, yy, xy := new(big.Int).Mul(x, x), new(big.Int).Mul(y, y), new(big.Int).Mul(x, y)
+		excess := new(big.Int).Mul(valueOf(curveD.get(0)), new(big.Int).Mul(xx, yy))
+		excess.Add(excess, big.NewInt(1)).Add(excess, xx).Sub(excess, yy).Mod(excess, prime)
+		if want, _ := point.MarshalBinary(); !slices.Equal(got, want) || excess.Sign() != 0 || xy.Mod(xy, prime).Cmp(valueOf(points[place].T)) != 0 {
+			t.Fatalf("%x is read as %x", encoded, points[place])
+		}
 		opposite, _ := point.Neg(point).MarshalBinary()
-		if !SumIsSmall([]Term{{encoded, [32]byte{1}}, {[32]byte(opposite), [32]byte{1}}}) || SumIsSmall([]Term{{encoded, [32]byte{1}}}) != point.IsSmallOrder() {
-			t.Fatalf("%x is read as another point", encoded)
+		if CanSum && !SumIsSmall([]Term{{encoded, [32]byte{1}}, {[32]byte(opposite), [32]byte{1}}}) {
+			t.Fatalf("%x does not cancel its opposite", encoded)
 		}
 	}
 }

@@ -41,8 +41,17 @@ func (s *scratch) add(p *point, q *addend) {
 	multiply(&p.t, e, h)
 }
 
-// solve completes points that have only their y, with either of the two x that fit. It reports whether every lane has one.
-func (s *scratch) solve(p *point) bool {
+// isOpposite reports whether a lane that has been solved holds the negative of its term's point.
+func (p *point) isOpposite(lane int, term *Term) bool {
+	return p.x.get(lane)[0]&1 != uint64(term.Point[31]>>7)
+}
+
+// solve gives p the y of up to eight terms' points, each with either of the two x that fit. It reports whether every one has such.
+func (s *scratch) solve(p *point, group []Term) bool {
+	p.y = one // A lane without a term holds the identity.
+	for lane := range group {
+		p.y.set(lane, limbsOf(&group[lane].Point))
+	}
 	u, v, x := &s.a, &s.b, &p.x // x² = u/v
 	square(&s.c, &p.y, 1)
 	multiply(&s.d, &s.c, &curveD)

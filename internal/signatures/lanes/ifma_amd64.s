@@ -97,8 +97,8 @@
 	PRODUCT(a, Z8, l3, h3) \
 	PRODUCT(a, Z9, l4, h4)
 
-// func multiply(product, a, b *element)
-TEXT ·multiply(SB), NOSPLIT, $0-24
+// func multiplyIFMA(product, a, b *element)
+TEXT ·multiplyIFMA(SB), NOSPLIT, $0-24
 	MOVQ product+0(FP), DI
 	MOVQ a+8(FP), SI
 	MOVQ b+16(FP), DX
@@ -120,8 +120,8 @@ TEXT ·multiply(SB), NOSPLIT, $0-24
 	VPADDQ low, low, low \
 	VPADDQ high, high, high
 
-// func square(power, a *element, times int)
-TEXT ·square(SB), NOSPLIT, $0-24
+// func squareIFMA(power, a *element, times int)
+TEXT ·squareIFMA(SB), NOSPLIT, $0-24
 	MOVQ power+0(FP), DI
 	MOVQ a+8(FP), SI
 	MOVQ times+16(FP), CX
@@ -173,8 +173,8 @@ again:
 	VPADDQ a, ofTwoP, difference \
 	VPSUBQ b, difference, difference
 
-// func addAndSubtract(sum, difference, a, b *element)
-TEXT ·addAndSubtract(SB), NOSPLIT, $0-32
+// func addAndSubtractIFMA(sum, difference, a, b *element)
+TEXT ·addAndSubtractIFMA(SB), NOSPLIT, $0-32
 	MOVQ sum+0(FP), DI
 	MOVQ difference+8(FP), BX
 	MOVQ a+16(FP), SI
