@@ -10,19 +10,20 @@ import (
 
 // A life is one policy, and all that happens to it. The zero of each field is its plainest value.
 type life struct {
-	Pays   string // "" for once per incident, "once", or "undated" for every time
-	Settle string // "", "half", "excess" for each incident, an aggregate "deductible", or "both" that and half
-	Vague  bool   // the pages give only the day
-	Zone   string // in which their days are, if the policy says
-	Differ bool   // one site has each loss begin two hours sooner, and a little greater
-	Rolls  bool   // a loss leaves the pages after a week, in the rules that allow for that
-	Edited bool   // pages are changed long after a loss, so a span that they give runs on past it
-	Null   bool   // its params are null
-	Window int    // hours until a claim is final
-	Limit  int
-	Until  int
-	Wait   int
-	Steps  []step
+	Pays    string // "" for once per incident, "once", or "undated" for every time
+	Settle  string // "", "half", "excess" for each incident, an aggregate "deductible", or "both" that and half
+	Vague   bool   // the pages give only the day
+	Zone    string // in which their days are, if the policy says
+	Differ  bool   // one site has each loss begin two hours sooner, and a little greater
+	Rolls   bool   // a loss leaves the pages after a week, in the rules that allow for that
+	Edited  bool   // pages are changed long after a loss, so a span that they give runs on past it
+	Blurred bool   // its sources do not know where in such a span a loss began, and give it for every part
+	Null    bool   // its params are null
+	Window  int    // hours until a claim is final
+	Limit   int
+	Until   int
+	Wait    int
+	Steps   []step
 }
 
 // A step happens at an hour. Those of one hour share a block, and a loss begins half an hour before it.
@@ -49,6 +50,7 @@ type step struct {
 	Feed        string // true; dead, which has nothing; own, the payer's, which may invent some; or other, which has the losses of another place
 	Earlier     string
 	Mirror      int  // makes each change differ from the last
+	Stays       bool // a move leaves the mirror as it is, and so the sources
 	Agreed      bool // the claimant consents, which it does only to another mirror of the same pages
 }
 
@@ -58,7 +60,7 @@ func (s step) changes() bool {
 
 // isIdle reports whether a change leaves the terms as they are: it sets a memo, or moves to a mirror.
 func (s step) isIdle() bool {
-	return (s.Do == "amend" || s.Do == "move") && s.Earlier != "replace" && s == step{At: s.At, Do: s.Do, Mirror: s.Mirror, Earlier: s.Earlier, Agreed: s.Agreed}
+	return (s.Do == "amend" || s.Do == "move") && s.Earlier != "replace" && s == step{At: s.At, Do: s.Do, Mirror: s.Mirror, Earlier: s.Earlier, Stays: s.Stays, Agreed: s.Agreed}
 }
 
 // gives reports whether a move may offer more for an earlier loss, as the documents allow.
@@ -220,6 +222,9 @@ func withVagueSpans(draw func(seed int) life) func(seed int) life {
 			if s.Do == "loss" {
 				l.Steps[i].Width = []int{0, 0, 0, 7 * 24, 7 * 24, 30 * 24, 365 * 24, -24}[r.IntN(8)]
 			}
+		}
+		for i, s := range l.Steps {
+			l.Steps[i].Stays = s.Earlier == "keep" && r.IntN(2) == 0
 		}
 		return l
 	}

@@ -79,8 +79,8 @@ func (b *Books) Stands(ask *Ask, found contract.Ruled) {
 		b.put(standingKey(ask, found.Began.First), standing{Entries: entries})
 	}
 	if own, m := b.claimant(ask); m != nil && !m.isContent(ask.Case, found) {
-		if m.IsBehind && len(entries) > 0 { // That loss may hide others in the same stretch.
-			m.Round.Next, m.Round.HasMore, m.Behind.Misses = m.Round.Asked, true, 0
+		if m.IsBehind {
+			m.followBehind(ask.Case, found, len(entries) > 0)
 		}
 		b.endClaim(own, m, answered)
 	}
@@ -96,9 +96,11 @@ func (b *Books) newEntries(ask *Ask, found contract.Ruled) []ledger.Entry {
 	}
 	c := b.Peek(ask.Contract)
 	loss, work, _ := b.lossOf(ask, found) // Terms that fail add nothing.
-	for version := range loss.Values {
-		if ask.App != Watcher {
-			loss.Values[version] = ledger.Value{}
+	for _, values := range []map[int]ledger.Value{loss.Values, loss.Throughout} {
+		for version := range values {
+			if ask.App != Watcher {
+				values[version] = ledger.Value{}
+			}
 		}
 	}
 	o := b.outlookOf(c, found.Began)

@@ -149,6 +149,11 @@ func (h *Hall) Waste(r *record.Request) time.Duration {
 	return h.books.Waste(r, intake{h})
 }
 
+// ForeseeDraws returns the duties that a seal will probably bring, before the log has it. It must not run beside Rehearse.
+func (h *Hall) ForeseeDraws(height uint64, seed record.Digest) []kernel.Duty {
+	return h.steering.ForeseeDraws(height, seed)
+}
+
 // Open returns how many questions have not ended.
 func (h *Hall) Open() int { return h.Census().Pending + h.Census().Accepted }
 

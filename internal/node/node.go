@@ -12,7 +12,7 @@
 // pruned past that, it fetches a snapshot and starts again from there.
 //
 //	starting        node.go log.go address.go hooks.go
-//	each block      follow.go timetable.go work.go epochs.go checkpoints.go records.go
+//	each block      follow.go timetable.go work.go seals.go epochs.go checkpoints.go records.go
 //	too far behind  rescue.go
 //	when it breaks  damage.go forks.go halt.go
 //	what it serves  serve.go backend.go proofs.go metrics.go commands.go orders.go calls.go
@@ -69,6 +69,7 @@ type node struct {
 	keeper    *keeper.Keeper
 	accessLog *accesslog.File
 	pace      pace.Meter
+	workload  order.Workload
 	roll      rollCall
 
 	donor      atomic.Pointer[snapshot.Donor] // nil until the log is open
@@ -99,6 +100,7 @@ type node struct {
 
 	signed      func()                    // lets the outbox go on, once the block being applied has its share
 	proposals   chan order.Block          // the latest
+	drawing     chan seal.SignedRoot      // that have come ahead of the log
 	checkpoints chan *replica.Checkpoint  // to be saved
 	working     atomic.Pointer[time.Time] // when it last took a block's duties; nil while it is behind
 }
@@ -153,6 +155,7 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 func newNode(h *home.Home, hooks Hooks, logger *slog.Logger) *node {
 	n := &node{
 		home: h, hooks: hooks, logger: logger, signed: func() {}, suspicions: make(chan error, 1),
+		drawing:   make(chan seal.SignedRoot, sealsAhead),
 		proposals: make(chan order.Block, 1), checkpoints: make(chan *replica.Checkpoint, 1), forked: make(chan struct{}),
 	}
 	n.keeper, n.accessLog = n.newKeeper(), accesslog.New(h.AccessLogFile(), accessLogBytes)
@@ -253,6 +256,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.decideBlocks(ctx, blocks, previews, toKeep) })
 	parts.Go(func() error { n.keepBlocks(toKeep); return nil })
 	parts.Go(func() error { return n.previewBlocks(ctx, previews) })
+	parts.Go(func() error { return n.followSeals(ctx) })
 	parts.Go(func() error { return n.saveCheckpoints(ctx) })
 	parts.Go(func() error { return n.retireRecords(ctx) })
 	parts.Go(func() error { return n.retireGrounds(ctx) })
