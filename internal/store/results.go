@@ -129,7 +129,7 @@ type IDSum struct {
 // Add takes one more result, in any order.
 func (s *IDSum) Add(id record.QuestionID, seq uint64) {
 	s.Through = max(s.Through, seq)
-	s.Sum.AddLightly(record.Hash("id", id[:], record.Number(seq)))
+	s.Sum.Add(record.Hash("id", id[:], record.Number(seq)))
 }
 
 // SumIDs reads the whole index, and sums the results up to a seq. It calls rest now and then, and stops at its error.

@@ -6,7 +6,6 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
-	"math/rand/v2"
 	"sync"
 )
 
@@ -22,13 +21,14 @@ var (
 )
 
 // Add puts in the member that has this digest.
-func (s *Sum) Add(member [sha256.Size]byte) { s.add(member, 0) }
+func (s *Sum) Add(member [sha256.Size]byte) { s.add(&member, 1) }
 
 // Remove takes it out again.
-func (s *Sum) Remove(member [sha256.Size]byte) { s.add(member, ^uint64(0)) }
+func (s *Sum) Remove(member [sha256.Size]byte) { s.add(&member, -1) }
 
-// add stretches a digest by AES in counter mode, since processors do that quickly.
-func (s *Sum) add(member [sha256.Size]byte, invert uint64) {
+// addPortably adds a member 1 or -1 times. It stretches the digest by AES in counter mode, since processors do that quickly.
+func (s *Sum) addPortably(member [sha256.Size]byte, times int) {
+	invert := uint64(min(times, 0))
 	stretched := stretches.Get().(*Sum)
 	defer stretches.Put(stretched)
 	block, _ := aes.NewCipher(member[:]) // fails only for a key of another size
@@ -36,15 +36,6 @@ func (s *Sum) add(member [sha256.Size]byte, invert uint64) {
 
 	for i := 0; i < len(s); i += 8 {
 		s.addWord(i, binary.LittleEndian.Uint64(stretched[i:]), invert)
-	}
-}
-
-// AddLightly is [Sum.Add] for a set whose members are all added so. It stretches by ChaCha8Rand, which takes no memory.
-func (s *Sum) AddLightly(member [sha256.Size]byte) {
-	var stretched rand.ChaCha8
-	stretched.Seed(member)
-	for i := 0; i < len(s); i += 8 {
-		s.addWord(i, stretched.Uint64(), 0)
 	}
 }
 
