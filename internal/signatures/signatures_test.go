@@ -20,13 +20,13 @@ func keyOf(b byte) ed25519.PrivateKey {
 // holdTogether reports whether well-formed claims pass as a group, and fails if the two ways of summing differ on that.
 func holdTogether(t *testing.T, claims []Claim) bool {
 	t.Helper()
-	equations := make([]equation, len(claims))
+	g := newGroup()
 	for i := range claims {
-		if !equations[i].read(&claims[i]) {
+		if !g.take(&claims[i]) {
 			t.Fatalf("signature %d is malformed", i)
 		}
 	}
-	terms := weigh(equations)
+	terms := g.weigh()
 	holds := sumIsSmall(terms, len(claims))
 	if lanes.CanSum && lanes.SumIsSmall(terms) != holds {
 		t.Fatalf("the library says %v of %d signatures, and the lanes do not", holds, len(claims))

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
@@ -19,28 +20,48 @@ const largestGroup = 4096
 
 // Genuine is [Claim.Genuine] for each. Hundreds cost a small part as much together.
 func Genuine(claims []Claim) []bool {
+	g := spareGroups.Get().(*group)
+	defer spareGroups.Put(g)
 	genuine, groups := make([]bool, len(claims)), (len(claims)+largestGroup-1)/largestGroup
-	equations := make([]equation, min(len(claims), largestGroup))
 	for i := range groups {
 		from, to := i*len(claims)/groups, (i+1)*len(claims)/groups
-		checkGroup(claims[from:to], genuine[from:to], equations)
+		g.check(claims[from:to], genuine[from:to])
 	}
 	return genuine
 }
 
-// checkGroup is given room for the equations.
-func checkGroup(claims []Claim, genuine []bool, equations []equation) {
-	wellFormed := 0
+// A group is some signatures that are checked as one. Its memory serves one after another.
+type group struct {
+	equations []equation
+	terms     []lanes.Term
+	ofKeys    []weightedSum
+	places    map[[ed25519.PublicKeySize]byte]int // of the keys, among those
+}
+
+var spareGroups = sync.Pool{New: func() any { return newGroup() }}
+
+func newGroup() *group { return &group{places: map[[ed25519.PublicKeySize]byte]int{}} }
+
+func (g *group) check(claims []Claim, genuine []bool) {
+	g.equations = g.equations[:0]
 	for i := range claims {
-		if genuine[i] = equations[wellFormed].read(&claims[i]); genuine[i] {
-			wellFormed++
-		}
+		genuine[i] = g.take(&claims[i])
 	}
-	if wellFormed < 2 || !allHold(equations[:wellFormed]) {
+	if len(g.equations) < 2 || !g.holds() {
 		for i := range claims {
 			genuine[i] = genuine[i] && claims[i].Genuine()
 		}
 	}
+}
+
+// take adds a claim's equation, and reports whether it has one.
+func (g *group) take(c *Claim) bool {
+	var e equation
+	if !e.read(c) {
+		return false
+	}
+	g.equations = append(g.equations, e)
+	return true
 }
 
 // An equation is a signature as ZIP 215 reads it: that 8·(R + k·A − s·B) is zero. It does not hold if R is no point.
@@ -63,12 +84,12 @@ func (e *equation) read(c *Claim) bool {
 	return true
 }
 
-func allHold(equations []equation) bool {
+func (g *group) holds() bool {
 	const leastInLanes = 6 // They cost as much to start as about three signatures do in the library.
-	if lanes.CanSum && len(equations) >= leastInLanes {
-		return lanes.SumIsSmall(weigh(equations))
+	if lanes.CanSum && len(g.equations) >= leastInLanes {
+		return lanes.SumIsSmall(g.weigh())
 	}
-	return sumIsSmall(weigh(equations), len(equations))
+	return sumIsSmall(g.weigh(), len(g.equations))
 }
 
 // weigh returns the terms of one weighted sum of the equations. The weights have 127 bits and
@@ -76,18 +97,17 @@ func allHold(equations []equation) bool {
 //
 // Libraries do the same, but give each equation a term of its own for its key. A
 // block has few keys and many requests, and one term a key saves over half the work.
-func weigh(equations []equation) []lanes.Term {
-	transcript := sha256.New()
+func (g *group) weigh() []lanes.Term {
+	equations, transcript := g.equations, sha256.New()
 	for i := range equations {
 		transcript.Write(equations[i].k[:]) // It covers R, A and the message.
 		transcript.Write(equations[i].s[:])
 	}
 	random := rand.NewChaCha8([32]byte(transcript.Sum(nil)))
 
-	terms := make([]lanes.Term, len(equations))
 	var ofBase weightedSum
-	var ofKeys []weightedSum
-	places := map[[ed25519.PublicKeySize]byte]int{} // of the keys, among those
+	terms, ofKeys, places := append(g.terms[:0], make([]lanes.Term, len(equations))...), g.ofKeys[:0], g.places
+	clear(places)
 	for i := range equations {
 		e, w := &equations[i], weight{random.Uint64(), random.Uint64() >> 1} // With all its bits, it could carry into one more digit.
 		terms[i].Point = e.r
@@ -100,11 +120,11 @@ func weigh(equations []equation) []lanes.Term {
 		ofKeys[place].add(w, &e.k)
 		ofBase.add(w, &e.s)
 	}
-	terms = append(terms, lanes.Term{Point: minusBase})
-	for i, factor := range append(ofKeys, ofBase) {
-		factor.reduce(terms[len(equations)+i].Factor[:])
+	g.terms, g.ofKeys = append(terms, lanes.Term{Point: minusBase}), append(ofKeys, ofBase)
+	for i := range g.ofKeys {
+		g.ofKeys[i].reduce(g.terms[len(equations)+i].Factor[:])
 	}
-	return terms
+	return g.terms
 }
 
 var minusBase = [ed25519.PublicKeySize]byte(must(new(curve.EdwardsPoint).Neg(curve.ED25519_BASEPOINT_POINT).MarshalBinary()))
