@@ -89,7 +89,7 @@ func (c *Client) AskAll(ctx context.Context, rows []Row) (questions []*Question,
 			continue
 		}
 		if len(batches) == 0 || !batches[len(batches)-1].add(prepared) {
-			batches = append(batches, &batch{Client: c, header: header, questions: questions, rests: rests{}})
+			batches = append(batches, &batch{Client: c, header: header, questions: questions, rests: rests{}, patient: true})
 			batches[len(batches)-1].add(prepared)
 		}
 	}
@@ -121,6 +121,7 @@ type batch struct {
 	bytes     int
 	bundle    Bundle
 	rests     rests
+	patient   bool        // it waits for busy nodes
 	questions []*Question // of all batches, by row
 	refused   []*RowError
 	words     int // that nodes have given on any row, each for the first time
@@ -198,7 +199,7 @@ func (b *batch) send(ctx context.Context) error {
 	}
 	k := &call[BatchReply]{
 		Exchange: Exchange{Op: "batch"}, method: http.MethodPost, path: "/v1/questions",
-		header: b.header, body: append(body[:len(body)-1], "]}"...), patient: true, rests: b.rests,
+		header: b.header, body: append(body[:len(body)-1], "]}"...), patient: b.patient, rests: b.rests,
 	}
 	k.check = func(reply *BatchReply) (proved bool, err error) {
 		if len(reply.Results) != n {

@@ -31,12 +31,18 @@ func WithLinks(links ...string) Option { return func(r *Row) { r.Links = links }
 // arguments always name the same question, so after any error it is safe to
 // call Ask again. Nil args are {}.
 //
+// Asks that come within 10 ms of each other share a signature and a request, for which they wait
+// up to 10 ms. A lone ask does not, and nor does any of a client with an observer, or from [Client.From].
+//
 // A refusal is a [*Problem]. One with status 429 means that two nodes were
 // too busy, and no other that was asked has acknowledged it.
 func (c *Client) Ask(ctx context.Context, contract, key string, args json.RawMessage, options ...Option) (*Question, error) {
 	row := Row{Contract: contract, Key: key, Args: args}
 	for _, option := range options {
 		option(&row)
+	}
+	if q := c.askInBundle(ctx, row); q != nil {
+		return q, nil
 	}
 	q, err := c.ask(ctx, row, nil)
 	if salt := firstSalt(err); salt != nil {

@@ -5,11 +5,13 @@ import queue
 import threading
 from base64 import b64encode
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import islice
 from typing import Any
 
+import httpx
 import pytest
 from conftest import ROOT
 
@@ -62,6 +64,26 @@ def test_a_claim_is_asked_appealed_paid_and_reconciled(dev: Any, hall: Tallyhall
     assert hall.totals(contract="held")["paid"] == 1000
     with pytest.raises(RefusedError, match="401"):
         connect(dev).get(asked.id)
+
+
+def test_asks_that_come_together_share_a_signature(dev: Any, hall: Tallyhall) -> None:
+    hall.create("port_closure", [policy(dev, "bundled")])
+    alone: set[str] = set()
+    http = httpx.Client(event_hooks={"request": [lambda request: alone.add(request.headers.get("Idempotency-Key", ""))]})
+    keys, start = [f"bundled-{n}" for n in range(40)], threading.Barrier(40)
+    with connect(dev, token=dev["token"], http=http) as busy, ThreadPoolExecutor(len(keys)) as threads:
+
+        def ask(key: str) -> str | int:
+            start.wait()
+            try:
+                return busy.ask("absent" if key == keys[20] else "bundled", key).id
+            except RefusedError as refusal:
+                return refusal.status
+
+        ids = [tallyhall.question_id(dev["app"], key) for key in keys]
+        assert list(threads.map(ask, keys)) == [*ids[:20], 404, *ids[21:]]
+    assert keys[20] in alone
+    assert len(alone) < len(keys)
 
 
 def test_forty_thousand_policies_load_without_the_bad_ones(dev: Any, hall: Tallyhall) -> None:

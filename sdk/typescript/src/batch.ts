@@ -26,13 +26,48 @@ interface BatchRow {
 }
 
 /** Throws unless a reply is the question that a request asked. */
-type Check = (reported: Reported, request: Request) => Acknowledged;
+export type Check = (reported: Reported, request: Request) => Acknowledged;
+
+/** A row's request, and the body that carries it. */
+export interface Prepared {
+  request: Request;
+  sent: object;
+}
+
+function batchRow(session: Session, row: number, { request, sent }: Prepared): BatchRow {
+  const text = json({ contract: request.subject, key: request.key, ...sent });
+  return { row, request, digest: digest(request), text, witnesses: new Witnesses(session.nodes.urls.length) };
+}
+
+const sizeOf = ({ text }: BatchRow) => bytes(text) + signingBytes;
+
+/** As many rows as fit in one request, which come one by one. */
+export class BatchRows {
+  readonly #rows: BatchRow[] = [];
+  #size = signingBytes;
+
+  constructor(private readonly session: Session) {}
+
+  /** Returns the row's number, unless it does not fit. */
+  add(prepared: Prepared): number | undefined {
+    const row = batchRow(this.session, this.#rows.length + 1, prepared);
+    if (row.row > maxBatch || this.#size + sizeOf(row) > maxBatchBytes) return undefined;
+    this.#size += sizeOf(row);
+    return this.#rows.push(row);
+  }
+
+  /** Returns the rows that one node's receipts settle, by their numbers. A lone row is not sent. It never throws. */
+  async tryOnce(check: Check, signal: AbortSignal): Promise<Map<number, Acknowledged>> {
+    if (this.#rows.length < 2) return new Map();
+    return new Batch(this.session, this.#rows, check, signal).tryOnce().catch(() => new Map());
+  }
+}
 
 /** Returns a result for each row, in no particular order. */
 export async function askInBatches(
   session: Session,
   rows: Row[],
-  prepare: (row: Row) => { request: Request; sent: object },
+  prepare: (row: Row) => Prepared,
   check: Check,
   signal: AbortSignal,
 ): Promise<RowResult[]> {
@@ -40,18 +75,15 @@ export async function askInBatches(
   const results: RowResult[] = [];
   const sound = rows.flatMap((row, i) => {
     try {
-      const { request, sent } = prepare(row);
-      const text = json({ contract: row.contract, key: row.key, ...sent });
-      if (bytes(text) > maxBatchBytes / 2) throw new RangeError("the row is too large");
-      return [
-        { row: i + 1, request, digest: digest(request), text, witnesses: new Witnesses(session.nodes.urls.length) },
-      ];
+      const made = batchRow(session, i + 1, prepare(row));
+      if (bytes(made.text) > maxBatchBytes / 2) throw new RangeError("the row is too large");
+      return [made];
     } catch (error) {
       results.push({ row: i + 1, error: error as Error });
       return [];
     }
   });
-  const batches = runsOf(sound, ({ text }) => bytes(text) + signingBytes, maxBatchBytes - signingBytes, maxBatch);
+  const batches = runsOf(sound, sizeOf, maxBatchBytes - signingBytes, maxBatch);
   await eachLot(batches, batchesAtOnce, signal, (some, signal) =>
     new Batch(session, some, check, signal).settle(results),
   );
@@ -76,7 +108,7 @@ class Batch {
     for (let vain = 1; this.rows.length > 0; await sleep(backoff(2 * vain++))) {
       if (worn(this.#bundle)) this.#sign();
       const settled = new Set<number>();
-      for (const { row, question, word, problem, witnesses, node } of await this.#send()) {
+      for (const { row, question, word, problem, witnesses, node } of await this.#send(true)) {
         if (settled.has(row)) continue;
         if (!question) {
           this.#rests.note(node, problem!);
@@ -94,13 +126,22 @@ class Batch {
     }
   }
 
+  async tryOnce(): Promise<Map<number, Acknowledged>> {
+    this.#sign();
+    const taken = new Map<number, Acknowledged>();
+    for (const { row, question, word, witnesses, node } of await this.#send(false)) {
+      if (question && enough(witnesses.report(word, node))) taken.set(row, question);
+    }
+    return taken;
+  }
+
   #sign(): void {
     this.#bundle = this.session.author.bundle(this.rows.map((row) => row.digest));
     for (const { witnesses } of this.rows) witnesses.forgetRefusals();
   }
 
   /** Returns what nodes said of the rows, checked. Rows that need many witnesses go by themselves, to many nodes at once. */
-  async #send() {
+  async #send(patient: boolean) {
     const widely = this.rows.some((r) => r.witnesses.needsMany);
     const sent = this.rows.filter((r) => !widely || r.witnesses.needsMany);
     const believe = (reply: BatchReply, node: string) =>
@@ -117,7 +158,7 @@ class Batch {
       method: "POST",
       headers: this.session.author.headers(),
       body: `{"bundle":${json(this.#bundle)},"questions":[${sent.map((r) => r.text).join()}]}`,
-      patient: true,
+      patient,
       rests: this.#rests,
       believe: (reply, node) => replies.push(...believe(reply, node)),
       word: () => (widely ? wanted : undefined),

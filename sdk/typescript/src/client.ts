@@ -1,6 +1,7 @@
 import { BadProofError, RefusedError, UndeterminedError } from "./errors.js";
 import { Office } from "./office.js";
 import { askInBatches, type RowResult } from "./batch.js";
+import { Bundler } from "./bundler.js";
 import { enough, inFull, Witnesses } from "./nodes.js";
 import { believed, read } from "./reading.js";
 import { inScope, type Scope } from "./scope.js";
@@ -18,11 +19,13 @@ export type { RowResult };
 export class Tallyhall extends Office {
   readonly verifier: Verifier;
   readonly #session: Session;
+  readonly #bundler: Bundler;
 
   constructor(config: Config) {
     const session = new Session(config);
     super(session);
     [this.#session, this.verifier] = [session, session.verifier];
+    this.#bundler = new Bundler(session, (q, request) => this.#asked(q, request));
   }
 
   /** Asks a question and waits for its end. It resolves only to a proved, final answer. */
@@ -31,8 +34,14 @@ export class Tallyhall extends Office {
     return this.wait((await this.ask(row, limited)).id, "final", limited);
   }
 
-  /** Resolves once the question is on the log. */
+  /** Resolves once the question is on the log. Asks within 10 ms of each other share a signature, and wait so long. */
   async ask(row: Row, options?: CallOptions): Promise<Acknowledged> {
+    if (this.#bundler.isBusy()) {
+      const signal = this.#session.signal(options);
+      const taken = await this.#bundler.ask(this.#asking(row), signal);
+      if (taken) return taken;
+      options = { ...options, signal };
+    }
     return this.#ask(row, undefined, options).catch((error) => this.#ask(row, firstSalt(error), options));
   }
 

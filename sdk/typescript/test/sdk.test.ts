@@ -442,3 +442,21 @@ test("one node proves an open question, and a refusal", async () => {
   await assert.rejects(hall.get("00".repeat(16)), { proved: true });
   await assert.rejects(hall.ask({ contract: "no-such", key: "refused" }), { proved: true });
 });
+
+test("asks that come together share a signature, and one that is refused is sent alone", async () => {
+  const [contract, alone] = [await insure("bundled"), new Set<string | null>()];
+  const busy = new Tallyhall({
+    ...config,
+    fetch(url, init) {
+      alone.add(new Headers(init?.headers).get("Idempotency-Key"));
+      return fetch(url, init);
+    },
+  });
+  const rows = Array.from({ length: 40 }, (_, n) => ({ contract: n === 20 ? "absent" : contract, key: `b-${n}` }));
+  const results = await Promise.allSettled(rows.map((row) => busy.ask(row)));
+  assert.deepEqual(
+    results.map((r) => (r.status === "fulfilled" ? r.value.id : (r.reason as RefusedError).problem.status)),
+    rows.map(({ key }, n) => (n === 20 ? 404 : questionId("acme", key))),
+  );
+  assert.ok(alone.has("b-0") && alone.has("b-20") && alone.size < rows.length, [...alone].join());
+});

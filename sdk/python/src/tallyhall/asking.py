@@ -103,6 +103,38 @@ class _BatchRow:
             return error
 
 
+class BatchRows:
+    """As many rows as fit in one request, which come one by one."""
+
+    def __init__(self, session: Session) -> None:
+        self._session, self._size = session, 0
+        self._rows: list[_BatchRow] = []
+
+    def add(self, submission: Submission) -> int | None:
+        """Returns the row's index, unless it does not fit."""
+        try:
+            row = _BatchRow(len(self._rows), submission)
+        except ValueError:
+            return None
+        size = self._size + len(row.text.encode()) + 1
+        if row.index == MAX_BATCH or size > MAX_BATCH_BYTES:
+            return None
+        self._size = size
+        self._rows.append(row)
+        return row.index
+
+    def try_once(self) -> dict[int, Acknowledged]:
+        """Returns the rows that one node's receipts settle, by their indexes. A lone row is not sent."""
+        session, rows = self._session, self._rows
+        if len(rows) < 2:
+            return {}
+        try:
+            said = _send_batch(session, rows, _sign(session, rows), None, session.deadline())
+        except RefusedError:  # Each row will meet it by itself.
+            return {}
+        return {row.index: got.taken for row, got, node in said if isinstance(got, Beside) and row.weigh(got, node).enough}
+
+
 def statements(session: Session, id: str) -> list[api.Statement]:
     def believe(reply: Any) -> list[api.Statement]:
         texts: list[api.Statement] = reply["statements"] or []
@@ -160,9 +192,12 @@ def _sign(session: Session, rows: list[_BatchRow]) -> str:
 
 
 def _send_batch(
-    session: Session, rows: list[_BatchRow], bundle: str, rests: Rests, deadline: float
+    session: Session, rows: list[_BatchRow], bundle: str, rests: Rests | None, deadline: float
 ) -> list[tuple[_BatchRow, Outcome, str]]:
-    """Returns what nodes said of the rows, checked. Rows that need many witnesses go by themselves, to many nodes at once."""
+    """Returns what nodes said of the rows, checked. Rows that need many witnesses go by themselves, to many nodes at once.
+
+    It waits for busy nodes only if it is given their rests.
+    """
     widely = [row for row in rows if row.witnesses.needs_many]
     sent = widely or rows
     said: list[tuple[_BatchRow, Outcome, str]] = []
@@ -182,6 +217,7 @@ def _send_batch(
     word = "answered" if widely else None
     if widely and all(KEPT in row.witnesses.reports for row in widely):
         word = KEPT
-    call = Call("POST", "/v1/questions", believe, session.author.headers, body, patient=True, word=lambda _: word, rests=rests)
+    patient = rests is not None
+    call = Call("POST", "/v1/questions", believe, session.author.headers, body, patient=patient, word=lambda _: word, rests=rests)
     session.nodes.anywhere(call, deadline)
     return said.copy()

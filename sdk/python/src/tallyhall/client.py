@@ -11,6 +11,7 @@ import httpx
 
 from . import asking
 from . import openapi as api
+from .bundler import Bundler
 from .errors import BadProofError, GaveUpError, RefusedError, UndeterminedError
 from .models import Acknowledged, Ended, Event, Filter, Final, Open, Question, Receipt, Row, Undetermined
 from .nodes import Nodes, Witnesses
@@ -61,6 +62,7 @@ class Tallyhall(Policies, Office):
         self.verifier = Verifier(network, public_key)
         http = http or httpx.Client(limits=httpx.Limits(max_connections=None, max_keepalive_connections=32))
         self._session = Session(Nodes(nodes, patience, http), self.verifier, signer, timeout, validators or {})
+        self._bundler = Bundler(self._session)
 
     def close(self) -> None:
         self._session.nodes.http.close()
@@ -81,10 +83,13 @@ class Tallyhall(Policies, Office):
         links: Sequence[str] = (),
         statement: str = "",
     ) -> Acknowledged:
-        """Returns once the question is on the log. `Row` says what each argument is."""
+        """Returns once the question is on the log. `Row` says what each argument is.
+
+        Asks from several threads that come within 10 ms of each other share a signature, for which they wait that long.
+        """
         submission = asking.Submission(self._session, Row(contract, key, args or {}, metadata, links, statement))
         try:
-            return submission.send()
+            return self._bundler.ask(submission) or submission.send()
         except RefusedError as refusal:
             return submission.send_as_before(refusal)
 
