@@ -8,22 +8,32 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
+// forgeries returns an entry with 5,000 requests. A signature that is out of range fails at once, which keeps tests quick.
+func (s *story) forgeries(round int) []byte {
+	requests := make([]record.Request, 5000)
+	for i := range requests {
+		requests[i] = record.Request{Kind: record.Ask, App: "app", Key: fmt.Sprint(round, "-", i), Signature: make([]byte, ed25519.SignatureSize)}
+		requests[i].Signature[63] = 0xff
+	}
+	return s.carry(requests...)
+}
+
+// Any others would be checked one by one while the hall waits, and so make a slow block slower.
+func TestEveryRequestOfALargeBlockIsCheckedAhead(t *testing.T) {
+	s := begin(t)
+	s.Inspector.keys.Add(signer{app: "app"}, s.genesis.Validators[0].Key)
+	if checked := len(s.Inspect(s.next(s.forgeries(1), s.forgeries(2), s.forgeries(3), s.forgeries(4))).prechecks); checked != 20_000 {
+		t.Errorf("only %d are", checked)
+	}
+}
+
 func TestAFloodersRequestsAreNotCheckedAhead(t *testing.T) {
 	s := begin(t)
-	forgeries := func(round int) []byte {
-		requests := make([]record.Request, 5000)
-		for i := range requests {
-			// A signature that is out of range fails at once, which keeps this test quick.
-			requests[i] = record.Request{Kind: record.Ask, App: "app", Key: fmt.Sprint(round, "-", i), Signature: make([]byte, ed25519.SignatureSize)}
-			requests[i].Signature[63] = 0xff
-		}
-		return s.carry(requests...)
-	}
 	for round := range 12 {
-		s.block(forgeries(round))
+		s.block(s.forgeries(round))
 	}
 	honest := s.entry(2, record.Records{Requests: []record.Request{s.ask("honest")}})
-	if checked := len(s.Inspect(s.next(forgeries(12), honest)).prechecks); checked != 1 {
+	if checked := len(s.Inspect(s.next(s.forgeries(12), honest)).prechecks); checked != 1 {
 		t.Errorf("%d signatures were checked ahead, and only the honest one should be", checked)
 	}
 }
