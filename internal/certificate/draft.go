@@ -15,6 +15,8 @@ import (
 type draft struct {
 	from   wordedFrom
 	answer contract.Answer
+	found  contract.Answer // what that comes to, unless it may yet get a text,
+	json   []byte          // and the same as a round has it
 
 	agreed ballot.Set
 	ranges []byte
@@ -37,6 +39,10 @@ func (k *Counter) draftOf(leader int, agreed ballot.Set, began contract.Span, e 
 		d.from, d.answer = from, t.WithSpan(from.shown, from.began)
 		if from.explanation != nil {
 			d.answer = t.Reworded(d.answer, from.explanation.Wording)
+		}
+		if !t.Judged() {
+			d.found = k.asCase.Resolve(t.WithoutText(d.answer))
+			d.json = d.found.JSON()
 		}
 	}
 	if !bytes.Equal(d.agreed, agreed) {

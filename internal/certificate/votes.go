@@ -108,10 +108,10 @@ func (h *Hearing) Said(t *contract.Template) []Said {
 	return all
 }
 
-// Unpack makes [Hearing.Said] quick again, after a hearing has been decoded. The hearing keeps the room, and its clones do not.
-func (h *Hearing) Unpack(t *contract.Template, room []Said) {
+// Unpack makes [Hearing.Said] quick again, after a hearing has been decoded.
+func (h *Hearing) Unpack(t *contract.Template) {
 	if h.Offered == nil {
-		h.said = append(room, h.Said(t)...)
+		h.said = h.Said(t)
 	}
 }
 
@@ -124,7 +124,5 @@ func (h *Hearing) PrefetchVotes() {
 
 // PrefetchAdoption fetches what [Hearing.Adopt] writes.
 func (h *Hearing) PrefetchAdoption() {
-	prefetch.Line(&h.Votes)
-	prefetch.Line(&h.said)
-	prefetch.Line(&h.packed)
+	prefetch.Between(&h.Votes, &h.packed)
 }

@@ -1,5 +1,11 @@
 package kernel
 
+import (
+	"sync"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+)
+
 // A spare list holds things that are done with, so that others can have their memory.
 type spare[T any] []*T
 
@@ -28,6 +34,7 @@ func (k *Kernel) recycleHearings() {
 	for _, h := range k.left {
 		k.slabs.release(h)
 		k.slots.release(h.slot)
+		h.releaseVotesRoom()
 		if !h.touched {
 			k.spareHearings.give(h)
 		}
@@ -41,5 +48,32 @@ func (k *Kernel) recycleCounter(q *Question, c *counter) {
 	if q.counter != c {
 		c.reset()
 		k.spareCounters.give(c)
+	}
+}
+
+// usualVotes is as many distinct ones as most hearings have.
+const usualVotes = 6
+
+// A votesRoom holds what a usual hearing's votes say. Most of those in memory have yet to get a vote, and need none.
+type votesRoom struct {
+	gists [usualVotes]gist
+	said  [usualVotes]certificate.Said
+}
+
+var votesRooms = sync.Pool{New: func() any { return new(votesRoom) }}
+
+// roomForVotes may be called in a rehearsal, since no reader looks at the room but through the hearing's lists.
+func (h *Hearing) roomForVotes() *votesRoom {
+	if h.votesRoom == nil {
+		h.votesRoom = votesRooms.Get().(*votesRoom)
+	}
+	return h.votesRoom
+}
+
+func (h *Hearing) releaseVotesRoom() {
+	if room := h.votesRoom; room != nil {
+		h.is.Record.Adopt(new(certificate.VoteList))
+		h.gists, h.votesRoom, *room = nil, nil, votesRoom{}
+		votesRooms.Put(room)
 	}
 }

@@ -1,13 +1,11 @@
 // Package prefetch brings memory into the processor's caches ahead of its use.
 //
-// A read that no cache has takes about 330 ns, if the next one depends on it. Among a few dozen that do not, it takes 15 to 30.
-// So call these in a loop over a group of things, and follow the pointers of those in a later loop. Nothing here changes any outcome.
+// A read that no cache has takes about 330 ns, if the next one depends on it. These only ask for the memory, and do not wait for it.
+// So call them some time before the use, and follow the pointers of what they have fetched in a later step. [Each] arranges that.
+// Nothing here changes any outcome.
 package prefetch
 
-import (
-	"runtime"
-	"unsafe"
-)
+import "unsafe"
 
 // Group is how many things are worth fetching at once.
 const Group = 32
@@ -20,22 +18,43 @@ const (
 // Value fetches all of one, unless it is nil.
 func Value[T any](p *T) {
 	if p != nil {
-		read(unsafe.Pointer(p), unsafe.Sizeof(*p))
+		fetch(unsafe.Pointer(p), unsafe.Sizeof(*p))
 	}
 }
 
-// Line fetches the first byte of something, and so its line. It takes no call, so more of these can wait at once.
-func Line[T any](p *T) { runtime.KeepAlive(*(*byte)(unsafe.Pointer(p))) }
+// Line fetches the first byte of something, and so its line.
+func Line[T any](p *T) { fetch(unsafe.Pointer(p), 1) }
+
+// Between fetches two fields of one struct, and all that lies between them.
+func Between[F, L any](first *F, last *L) {
+	fetch(unsafe.Pointer(first), uintptr(unsafe.Pointer(last))-uintptr(unsafe.Pointer(first))+unsafe.Sizeof(*last))
+}
 
 // List fetches the first items of one.
 func List[T any](list []T) {
-	read(unsafe.Pointer(unsafe.SliceData(list)), uintptr(len(list))*unsafe.Sizeof(list[0]))
+	fetch(unsafe.Pointer(unsafe.SliceData(list)), uintptr(len(list))*unsafe.Sizeof(list[0]))
 }
 
 // Text fetches the start of one.
-func Text(text string) { read(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text))) }
+func Text(text string) { fetch(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text))) }
 
-// read is not inlined, or the compiler would drop it. Nobody uses what it reads, so that may be changing.
+// lead is by how many things each step of [Each] is ahead of the next.
+const lead = 6
+
+// Each takes the numbers under n through some steps, as an assembly line does. Each step takes them in order, and is a few
+// ahead of the next step. So what one step fetches for a thing arrives while the later steps work on others.
+func Each(n int, steps ...func(i int)) {
+	for front := range n + lead*(len(steps)-1) {
+		for behind, step := range steps {
+			if i := front - lead*behind; 0 <= i && i < n {
+				step(i)
+			}
+		}
+	}
+}
+
+// read is fetch for a processor that has no instruction for it here. It is not inlined, or the
+// compiler would drop it. Nobody uses what it reads, so that may be changing.
 //
 //go:noinline
 //go:norace

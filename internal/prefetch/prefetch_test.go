@@ -16,3 +16,20 @@ func TestNothingOutsideAValueIsRead(t *testing.T) {
 		}
 	}
 }
+
+func TestEachTakesEveryThingThroughEveryStepInOrder(t *testing.T) {
+	for n := range 5 * lead {
+		done, next := make([]int, n), [3]int{}
+		step := func(number int) func(int) {
+			return func(i int) {
+				if done[i] != number || next[number] != i {
+					t.Fatalf("of %d things, step %d took thing %d after %d steps, and should have taken thing %d", n, number, i, done[i], next[number])
+				}
+				done[i], next[number] = number+1, i+1
+			}
+		}
+		if Each(n, step(0), step(1), step(2)); next != [3]int{n, n, n} {
+			t.Errorf("of %d things, the steps took %v", n, next)
+		}
+	}
+}

@@ -186,7 +186,7 @@ func (s *Steering) callFor(payer string, level int) {
 	b, q := &s.is.Budget, &s.lane(payer).Calls
 	for b.Credit > 0 && q.Ahead < level && q.len() > 0 {
 		if next := *q.first(); len(next)%prefetch.Group == 0 {
-			s.prefetch(s.find(next[:prefetch.Group]))
+			kernel.LookAt(s.find(next[:prefetch.Group]), s.plans.prefetch, func(*kernel.Hearing) {})
 		}
 		h := s.k.Hearing(q.pop())
 		if h == nil {

@@ -93,17 +93,7 @@ func (ps *plans) of(h *kernel.Hearing) *plan {
 
 func (ps *plans) at(slot int) *plan { return &ps.pages[slot/plansInAPage][slot%plansInAPage] }
 
-// prefetch fetches the plans of a group of hearings, and their alarms.
-func (ps *plans) prefetch(hearings []*kernel.Hearing) {
-	for _, h := range hearings {
-		prefetch.Value(ps.of(h))
-	}
-	for _, h := range hearings {
-		if p := ps.of(h); p.alarm > 0 {
-			prefetch.Value(&ps.alarms[p.alarm-1])
-		}
-	}
-}
+func (ps *plans) prefetch(h *kernel.Hearing) { prefetch.Value(ps.of(h)) }
 
 // keep sets a plan's alarm.
 func (ps *plans) keep(h *kernel.Hearing, p *plan) {

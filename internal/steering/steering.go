@@ -32,7 +32,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -141,17 +140,7 @@ func (s *Steering) steerTouched() {
 }
 
 func (s *Steering) steerAll(hearings []*kernel.Hearing) {
-	for group := range slices.Chunk(hearings, prefetch.Group) {
-		s.prefetch(group)
-		for _, h := range group {
-			s.steer(h)
-		}
-	}
-}
-
-func (s *Steering) prefetch(group []*kernel.Hearing) {
-	kernel.Prefetch(group)
-	s.plans.prefetch(group)
+	kernel.LookAt(hearings, s.plans.prefetch, s.steer)
 }
 
 // find returns those of some hearings that are in memory. The list is good until the next call.
