@@ -41,8 +41,12 @@ func (k *View) recalledBy(q *Question) []Recalled {
 
 // sourcesOf returns those of a subject's sources that are among some marks.
 func sourcesOf(subject *contract.Subject, marks []byte) (sources record.Sources) {
+	owned := subject.Marks[:]
+	for len(marks) > 0 && len(owned) > 0 && owned[len(owned)-1] == (contract.PageMark{}) { // Most subjects have only a few.
+		owned = owned[:len(owned)-1]
+	}
 	for mark := range slices.Chunk(marks, markBytes) {
-		for source, own := range &subject.Marks {
+		for source, own := range owned {
 			if own == contract.PageMark(mark) {
 				sources |= 1 << source
 			}
@@ -123,8 +127,14 @@ func (k *Kernel) memorisePages(q *Question, h *Hearing, r *certificate.Round) {
 			marks = append(marks, subject.Marks[source][:]...)
 		}
 	}
+	replaced := make([]contract.PageMark, 0, record.MaxSources)
+	for source, mark := range &subject.Marks {
+		if (read | gone).Has(source) {
+			replaced = append(replaced, mark)
+		}
+	}
 	for mark := range slices.Chunk(before, markBytes) {
-		if sourcesOf(&subject, mark)&(read|gone) == 0 && len(marks) < mostPages*markBytes {
+		if !slices.Contains(replaced, contract.PageMark(mark)) && len(marks) < mostPages*markBytes {
 			marks = append(marks, mark...)
 		}
 	}

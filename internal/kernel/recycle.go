@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/prefetch"
 )
 
 // A spare list holds things that are done with, so that others can have their memory.
@@ -18,6 +19,9 @@ func (s *spare[T]) take() (thing *T) {
 		return new(T)
 	}
 	thing, (*s)[last], *s = (*s)[last], nil, (*s)[:last]
+	if last > 0 {
+		prefetch.Value((*s)[last-1])
+	}
 	return thing
 }
 
@@ -33,6 +37,7 @@ func (k *Kernel) recycleHearings() {
 	k.spareHearings = k.spareHearings[:0]
 	for _, h := range k.left {
 		k.slabs.release(h)
+		h.unrevealed = nil
 		k.slots.release(h.slot)
 		h.releaseVotesRoom()
 		if !h.touched {

@@ -147,9 +147,8 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 // shelve keeps a hearing that has left memory. Its last seats are let go if they
 // have not committed, since far fewer may do once the trouble is over.
 func (k *Kernel) shelve(h *Hearing) {
-	for n := h.Seats() - 1; n >= 0 && h.is.Record.Seats[n].Committed == 0; n-- {
-		h.is.Record.Seats, h.steps = h.is.Record.Seats[:n], h.steps[:n]
-		delete(h.extras, n)
+	for h.Seats() > 0 && h.steps[h.Seats()-1].stage == Called {
+		h.dropSeat()
 	}
 	k.host.Shelf.Put(hearingKey(h.ID()), new(k.save(h)).appendTo(nil, new(certificate.Question)))
 }

@@ -96,13 +96,19 @@ func (q *callQueue) pop() (id record.HearingID) {
 	return id
 }
 
+// filled returns the settings with the budget's usual ones in place of any that are zero.
+func (s Settings) filled() Settings {
+	s.MostSeats, s.PaceShare = cmp.Or(s.MostSeats, usualMostSeats), cmp.Or(s.PaceShare, usualPaceShare)
+	return s
+}
+
 // seatRate is how many seats may be called a second.
 func (s *Steering) seatRate() int {
-	ceiling := cmp.Or(s.settings.MostSeats, usualMostSeats)
+	ceiling := s.settings.MostSeats
 	if s.is.Budget.Pace == 0 {
 		return ceiling
 	}
-	return min(max(s.is.Budget.Pace*cmp.Or(s.settings.PaceShare, usualPaceShare)/100, 1), ceiling)
+	return min(max(s.is.Budget.Pace*s.settings.PaceShare/100, 1), ceiling)
 }
 
 const (

@@ -78,12 +78,12 @@ func (s *Steering) readsLean(v *survey, seats int, q *kernel.Question) bool {
 func (s *Steering) excuse(v *survey, p *plan, seats int) {
 	isExcused := func(i int) bool {
 		if i < v.Seats() {
-			return v.stances[i] == silent
+			return v.is(i, silent)
 		}
-		if v.stances[i] == doubted {
+		if v.is(i, doubted) {
 			return s.behind(v.Hearing, v.order[i])
 		}
-		return v.stances[i] == away
+		return v.is(i, away)
 	}
 	for i := range seats {
 		if isExcused(i) {

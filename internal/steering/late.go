@@ -46,7 +46,7 @@ func (s *Steering) lateWouldDecide(v *survey, p *plan, q *kernel.Question) bool 
 			break
 		}
 		for i := c.seats; i < r.Seats; i++ {
-			late += oneIf(v.stances[i] == away && s.isOnlyLate(v.Hearing, v.Seat(i)))
+			late += oneIf(v.is(i, away) && s.isOnlyLate(v.Hearing, v.Seat(i)))
 		}
 		c.extend(v, &t, r.Seats)
 		if late > 0 && o.expects(c.agreed, c.expected+late, o.agree, r.Bar) {

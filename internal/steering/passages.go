@@ -28,8 +28,8 @@ func (s *Steering) close(h *kernel.Hearing, p *plan) {
 
 // firstUnclosed returns the first seat whose commitment is about to be closed, or -1.
 func firstUnclosed(h *kernel.Hearing, p *plan) int {
-	for i := range h.Seats() {
-		if seat := h.Seat(i); seat.Committed() && !seat.Closed() && !p.Unopened.Has(i) {
+	for i := range h.EachUnrevealed {
+		if h.Seat(i).Stage == kernel.Committed && !p.Unopened.Has(i) {
 			return i
 		}
 	}

@@ -91,8 +91,11 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 // markOverdue marks the seats that others are being called to replace. Waiting to see whether
 // they answer after all would let liars linger for free, and bench the mute only after the harm.
 func (s *Steering) markOverdue(v *survey, p *plan) {
-	for i := range v.Seats() {
-		if v.stances[i] == silent && !p.Excused.Has(i) && !v.WasParked() {
+	if v.count[silent] == 0 || v.WasParked() {
+		return
+	}
+	for i := range v.EachUnrevealed {
+		if v.is(i, silent) && !p.Excused.Has(i) {
 			s.markMissing(v.Hearing, &s.is.Validators[v.Seat(i).Validator])
 		}
 	}

@@ -45,8 +45,8 @@ type Steering struct {
 	is       state
 	plans    plans
 	now      certificate.Moment
-	anyQueue bool   // in this block, some validator says that its model has one
-	hindered []bool // in this block, by validator
+	anyQueue bool        // in this block, some validator says that its model has one
+	hindered []hindrance // in this block, by validator
 
 	// The rest is room to work in, and holds nothing from one look at a hearing to the next.
 	latest      survey
@@ -96,7 +96,7 @@ func New(k *kernel.Kernel, settings Settings) *Steering {
 // Change follows the kernel into a new epoch. New keys are a new start, since
 // the old ones may have been in a thief's hands.
 func (s *Steering) Change(settings Settings, newKeys []record.Validator) {
-	s.settings = settings
+	s.settings = settings.filled()
 	newcomer := Validator{Absent: s.is.Roll.Called > 0}
 	for len(s.is.Validators) < len(s.k.Roster().Members) {
 		s.is.Validators = append(s.is.Validators, newcomer)
@@ -107,6 +107,7 @@ func (s *Steering) Change(settings Settings, newKeys []record.Validator) {
 	for i, a := range s.plans.alarms {
 		s.plans.at(a.slot).Alarm, s.plans.alarms[i].at = 0, 0
 	}
+	s.noteHindered()
 	s.drawLast()
 }
 
@@ -202,7 +203,7 @@ func (s *Steering) Freeze() iter.Seq[[]byte] {
 
 // Restore returns the steering that a snapshot starts with, and what follows it.
 func Restore(k *kernel.Kernel, settings Settings, snapshot []byte) (_ *Steering, rest []byte, err error) {
-	s := &Steering{k: k, settings: settings, lean: map[string]int{}, now: k.Now()}
+	s := &Steering{k: k, settings: settings.filled(), lean: map[string]int{}, now: k.Now()}
 	rest, err = record.DecodeFirst(snapshot, &s.is)
 	for id, p := range s.is.Plans {
 		h := k.Hearing(id)
@@ -213,5 +214,6 @@ func Restore(k *kernel.Kernel, settings Settings, snapshot []byte) (_ *Steering,
 		s.plans.keep(h, s.plans.of(h))
 	}
 	s.is.Plans = nil
+	s.noteHindered()
 	return s, rest, err
 }
