@@ -101,11 +101,13 @@ type decided struct {
 func (n *node) decideBlocks(ctx context.Context, blocks, previews <-chan *replica.Block, toKeep chan<- decided) error {
 	defer close(toKeep)
 	for {
-		idle := previews
+		idle, drawing := previews, n.drawing
 		if len(blocks) > 0 {
-			idle = nil
+			idle, drawing = nil, nil
 		}
 		select {
+		case s := <-drawing:
+			n.foreseeDraws(s)
 		case block := <-idle:
 			n.replica.Rehearse(block)
 		case block := <-blocks:
@@ -115,6 +117,7 @@ func (n *node) decideBlocks(ctx context.Context, blocks, previews <-chan *replic
 				return fmt.Errorf("apply block %d: %w", block.Height, err)
 			}
 			n.moved.Store(&began)
+			n.workload.Note(block.Time, time.Since(began))
 			n.metrics.laps.onApplied(block.Height, n.log.Head(), n.metrics.responseSeconds)
 			toKeep <- decided{block, decision, time.Since(began)}
 			n.replica.Rest()

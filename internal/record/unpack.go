@@ -1,27 +1,39 @@
 package record
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
+	"sync"
 	"time"
 )
 
 // An unpacker reads what a packer wrote. Once it has failed, it reads zeros.
 // It copies what it returns, or one open question would keep a block in memory.
 type unpacker struct {
-	rest   []byte
-	failed bool
+	rest []byte // of the plain bytes
+	bitReader
+	load
+	cursor
+
+	total   int      // bytes of the batch
+	said    []byte   // the short texts so far
+	numbers []uint64 // the latest column
 }
+
+func (u *unpacker) failed() bool { return u.isOverrun() }
 
 func (u *unpacker) require(ok bool) bool {
 	if !ok {
-		u.rest, u.failed = nil, true
+		u.rest = nil
+		u.overrun()
 	}
 	return ok
 }
 
-func (u *unpacker) take(n uint64) (b []byte) {
-	if u.require(n <= uint64(len(u.rest))) {
+func (u *unpacker) take(n int) (b []byte) {
+	if u.require(uint(n) <= uint(len(u.rest))) {
 		b, u.rest = u.rest[:n], u.rest[n:]
 	}
 	return b
@@ -35,28 +47,7 @@ func (u *unpacker) number() uint64 {
 	return n
 }
 
-func (u *unpacker) fixed(into []byte) { copy(into, u.take(uint64(len(into)))) }
-func (u *unpacker) bytes() []byte     { return append([]byte(nil), u.take(u.number())...) }
-func (u *unpacker) text() string      { return string(u.take(u.number())) }
-
-// commits reads a list of them. The starts of their hidden votes share one allocation.
-func (u *unpacker) commits(present bool) []Commit {
-	var hearing HearingID
-	commits := unpackList(u, present, 1+leastHidden, func(r *Commit) { r.Hearing, r.Hidden = unpackStep(u, &hearing), u.take(leastHidden) })
-	starts := make([][leastHidden]byte, len(commits))
-	for i := range commits {
-		commits[i].Hidden = append(starts[i][:0], commits[i].Hidden...)
-	}
-	unpackRemarks(u, commits, func(r *Commit) {
-		size := u.number()
-		r.Hidden = append(r.Hidden[:min(size, leastHidden)], u.take(size-min(size, leastHidden))...)
-		r.Articles = u.bytes()
-		if u.flag() {
-			r.Hint = &Hint{Pays: u.flag(), Text: u.bytes()}
-		}
-	})
-	return commits
-}
+func (u *unpacker) fixed(into []byte) { copy(into, u.take(len(into))) }
 
 func (u *unpacker) byte() byte {
 	var b [1]byte
@@ -64,103 +55,213 @@ func (u *unpacker) byte() byte {
 	return b[0]
 }
 
-func unpackStep[N ~uint64 | ~int64](u *unpacker, last *N) N {
-	step, size := binary.Varint(u.rest)
-	if u.require(size > 0) {
-		u.rest = u.rest[size:]
+func (u *unpacker) random() []byte {
+	if !u.flag() {
+		return nil
 	}
-	*last += N(step)
+	return append([]byte(nil), u.take(int(u.number()))...)
+}
+
+func unpackStep[N ~uint64 | ~int64](u *unpacker, last *N) N {
+	*last += N(unzigzag(u.number()))
 	return *last
 }
 
-// unpackList reads records of at least so many bytes each. A length that the
-// bytes left cannot bear out allocates nothing.
-func unpackList[T any](u *unpacker, present bool, least int, unpack func(*T)) []T {
-	if !present {
-		return nil
+func (u *unpacker) nearHeight() uint64 { return u.height + uint64(unzigzag(u.small(0))) }
+
+// count reads the length of a list of records that each count for at least so many bytes. It is 0 if the batch cannot bear it out.
+func (u *unpacker) count(least int) int {
+	n := int(min(u.small(0), uint64(u.total)))
+	if u.records += n * least; !u.require(u.needs() <= u.total) {
+		return 0
 	}
-	n := u.number()
-	if n == 0 || !u.require(n <= uint64(len(u.rest)/least)) {
+	return n
+}
+
+func unpackList[T any](u *unpacker, least int, unpack func(*T)) []T {
+	n := u.count(least)
+	if n == 0 {
 		return nil
 	}
 	list := make([]T, n)
-	for i := 0; i < len(list) && !u.failed; i++ {
+	for i := 0; i < len(list) && !u.failed(); i++ {
 		unpack(&list[i])
 	}
 	return list
 }
 
+var unpackers = sync.Pool{New: func() any { return new(unpacker) }}
+
 // unpack returns nil unless data is one whole batch.
 func unpack(data []byte) *Batch {
-	u := &unpacker{rest: data}
-	u.require(u.byte() == Version)
-	from, height, flags := u.number(), u.number(), u.byte()
-	u.require(from <= math.MaxUint16)
-	b := &Batch{From: Validator(from), Height: height, Hello: flags&isHello != 0}
-
-	var reveal, excuse HearingID
-	b.Requests = u.requests(flags&hasRequests != 0)
-	b.Health = unpackList(u, flags&hasHealth != 0, 4, func(r *Health) {
+	u := unpackers.Get().(*unpacker)
+	defer func() {
+		*u = unpacker{bitReader: bitReader{data: u.data}, said: u.said[:0], numbers: u.numbers}
+		unpackers.Put(u)
+	}()
+	u.rest, u.total = data, len(data)
+	version, from, height := u.byte(), u.number(), u.number()
+	plain := u.take(int(u.number()))
+	if u.failed() || version != Version || from > math.MaxUint16 {
+		return nil
+	}
+	u.start(u.rest)
+	u.rest, u.height = plain, height
+	b := &Batch{From: Validator(from), Height: height, Hello: u.flag()}
+	b.Requests = u.requests()
+	b.Health = unpackList(u, leastRecord, func(r *Health) {
 		r.Trouble, r.Backlog = Trouble(u.byte()), time.Duration(min(u.number(), math.MaxInt32))*time.Millisecond
 		r.Slots = uint16(min(u.number(), math.MaxUint16))
 		r.Pace = uint32(min(u.number(), math.MaxUint32))
 	})
-	b.Commits = u.commits(flags&hasCommits != 0)
-	b.Reveals = unpackList(u, flags&hasReveals != 0, 4+len(Salt{}), func(r *Reveal) {
-		r.Hearing = unpackStep(u, &reveal)
-		u.fixed(r.Salt[:])
-		r.Tokens, r.Read = Tokens{Input: roughCount(u.byte()), Output: roughCount(u.byte())}, Sources(u.number())
-	})
-	var readAt int64
-	unpackRemarks(u, b.Reveals, func(r *Reveal) { r.Explanation = u.explanation(&readAt) })
-	b.Excuses = unpackList(u, flags&hasExcuses != 0, 4, func(r *Excuse) {
-		r.Hearing, r.Trouble = unpackStep(u, &excuse), Trouble(u.byte())
+	b.Commits, b.Reveals = u.commits(), u.reveals()
+	b.Excuses = unpackList(u, leastRecord, func(r *Excuse) {
+		r.Hearing, r.Trouble = unpackStep(u, &u.hearing), Trouble(u.byte())
 		r.Gaps, r.Articles = u.gaps(), u.addresses()
 	})
-	unpackShare := func(r *Share) { r.Height, r.Signature = unpackStep(u, &height), u.bytes() }
-	b.Shares = unpackList(u, flags&hasShares != 0, 2, unpackShare)
-	b.Nonces = unpackList(u, flags&hasNonces != 0, len(Nonce{}), func(r *Nonce) { u.fixed(r[:]) })
-	b.Challenges = unpackList(u, flags&hasNonces != 0, len(Digest{}), func(r *Digest) { u.fixed(r[:]) })
-	b.Looks = unpackList(u, flags&hasNonces != 0, len(QuestionID{}), func(r *QuestionID) { u.fixed(r[:]) })
-	hasSpent := len(u.rest) > 0
-	b.Spent = unpackList(u, hasSpent, 4, func(r *Spent) {
-		*r = Spent{App: u.text(), Since: time.Duration(min(u.number(), math.MaxInt64)), Tokens: u.tokens()}
+	for _, shares := range [...]*[]Share{&b.Shares, &b.Seals} {
+		*shares = unpackList(u, leastRecord, func(r *Share) { r.Height, r.Signature = u.nearHeight(), u.random() })
+	}
+	b.Nonces = unpackList(u, len(Nonce{}), func(r *Nonce) { u.fixed(r[:]) })
+	b.Challenges = unpackList(u, len(Digest{}), func(r *Digest) { u.fixed(r[:]) })
+	b.Looks = unpackList(u, len(QuestionID{}), func(r *QuestionID) { u.fixed(r[:]) })
+	b.Spent = unpackList(u, leastRecord, func(r *Spent) {
+		r.App, r.Since = u.text(), time.Duration(min(u.number(), math.MaxInt64))
+		r.Tokens = Tokens{Input: min(u.number(), maxTokens), Output: min(u.number(), maxTokens)}
 	})
-	hasSeals := len(u.rest) > 0
-	b.Seals = unpackList(u, hasSeals, 2, unpackShare)
-	u.require(hasSeals == (b.Seals != nil))
-	u.require(hasSeals || hasSpent == (b.Spent != nil))
-	if u.failed || len(u.rest) > 0 {
+	if !u.isAtEnd() {
 		return nil
 	}
 	return b
 }
 
-func (u *unpacker) tokens() Tokens {
-	return Tokens{Input: min(u.number(), maxTokens), Output: min(u.number(), maxTokens)}
+// isAtEnd reports whether all has been read, but for the zeros that the batch needs.
+func (u *unpacker) isAtEnd() bool {
+	if u.read((8-u.taken%8)%8) != 0 || u.failed() || len(u.rest) > 0 {
+		return false
+	}
+	padding := u.data[u.taken/8 : u.size/8]
+	return u.total == max(u.total-len(padding), u.needs()) && len(bytes.TrimLeft(padding, "\x00")) == 0
+}
+
+// hearings reads those of a list of records. They are good until the next column is read.
+func (u *unpacker) hearings(least int) []uint64 {
+	n := u.count(least)
+	if n == 0 {
+		return nil
+	}
+	hearings := u.column([]uint64{uint64(unpackStep(u, &u.hearing))}, n-1)
+	for i := 1; i < n; i++ {
+		hearings[i] += hearings[i-1]
+	}
+	return hearings
+}
+
+// column returns some numbers, and so many more that it reads.
+func (u *unpacker) column(first []uint64, more int) []uint64 {
+	u.numbers = slices.Grow(append(u.numbers[:0], first...), more)[:len(first)+more]
+	if more > 0 {
+		expected := uint(u.read(expectedBits))
+		for i := range u.numbers[len(first):] {
+			u.numbers[len(first)+i] = u.small(expected)
+		}
+	}
+	return u.numbers
+}
+
+func (u *unpacker) alike(n int) []uint64 {
+	median, numbers := u.number(), u.column(nil, n)
+	for i, n := range numbers {
+		numbers[i] = median + uint64(unzigzag(n))
+	}
+	return numbers
+}
+
+// commits reads a list of them. Their usual hidden votes share one allocation.
+func (u *unpacker) commits() []Commit {
+	hearings := u.hearings(leastHidden)
+	if hearings == nil {
+		return nil
+	}
+	list, usual := make([]Commit, len(hearings)), make([][leastHidden]byte, len(hearings))
+	for i, hearing := range hearings {
+		r := &list[i]
+		if r.Hearing = HearingID(hearing); !u.flag() {
+			if hidden := u.take(leastHidden); hidden != nil {
+				usual[i], r.Hidden = [leastHidden]byte(hidden), usual[i][:]
+			}
+			continue
+		}
+		if u.flag() {
+			steps := int(min(u.small(0), uint64(u.total)))
+			r.Hidden = append(usual[i][:0], u.take(leastHidden+steps*hiddenStep)...)
+		} else {
+			r.Hidden = u.random()
+		}
+		if r.Articles = u.random(); u.flag() {
+			r.Hint = &Hint{Pays: u.flag(), Text: u.bytes()}
+		}
+	}
+	return list
+}
+
+func (u *unpacker) reveals() []Reveal {
+	hearings := u.hearings(len(Salt{}))
+	salts := u.take(len(hearings) * len(Salt{}))
+	if len(salts) == 0 {
+		return nil
+	}
+	list := make([]Reveal, len(hearings))
+	for i, hearing := range hearings {
+		list[i].Hearing, list[i].Salt = HearingID(hearing), Salt(salts[i*len(Salt{}):])
+	}
+	for i, read := range u.alike(len(list)) {
+		list[i].Read = Sources(read)
+	}
+	for i, rough := range u.alike(len(list)) {
+		list[i].Tokens.Input = roughCount(byte(rough))
+	}
+	for i, rough := range u.alike(len(list)) {
+		list[i].Tokens.Output = roughCount(byte(rough))
+	}
+	for i := range list {
+		if u.flag() {
+			list[i].Explanation = u.explanation()
+		}
+	}
+	return list
+}
+
+// explanation takes two allocations for a usual one, since a hearing keeps it.
+func (u *unpacker) explanation() *Explanation {
+	const usualEvidence = 2
+	u.records += leastRecord
+	texts := append(make([][]byte, 0, 1+2*usualEvidence), u.lendText())
+	var e *Explanation
+	switch n := u.count(leastRecord); n {
+	case 0:
+		e = new(Explanation)
+	case usualEvidence:
+		both := new(struct {
+			Explanation
+			room [usualEvidence]Evidence
+		})
+		e, both.Evidence = &both.Explanation, both.room[:]
+	default:
+		e = &Explanation{Evidence: make([]Evidence, n)}
+	}
+	for i := range e.Evidence {
+		source, address, readAt, passage, cut := u.small(1), u.lendText(), unpackStep(u, &u.unix), u.lendText(), u.flag()
+		e.Evidence[i], texts = Evidence{Source: uint8(source), ReadAt: readAt, Cut: cut}, append(texts, address, passage)
+	}
+	together(texts...)
+	for i := range e.Evidence {
+		e.Evidence[i].Address, e.Evidence[i].Passage = asString(texts[1+2*i]), asString(texts[2+2*i])
+	}
+	e.Wording, e.Gaps = texts[0], u.gaps()
+	return e
 }
 
 func (u *unpacker) addresses() []string {
-	return unpackList(u, true, len("http://"), func(address *string) { *address = u.text() })
-}
-
-func (u *unpacker) flag() bool { return u.byte() != 0 }
-
-func unpackRemarks[T any](u *unpacker, list []T, unpack func(*T)) {
-	if len(list) == 0 {
-		return
-	}
-	for way := u.number(); way > 0 && u.require(way <= uint64(len(list))); way = u.number() {
-		unpack(&list[way-1])
-		list = list[way:]
-	}
-}
-
-func (u *unpacker) explanation(readAt *int64) *Explanation {
-	e := &Explanation{Wording: u.bytes()}
-	e.Evidence = unpackList(u, true, 5, func(e *Evidence) {
-		*e = Evidence{Source: u.byte(), Address: u.text(), ReadAt: unpackStep(u, readAt), Passage: u.text(), Cut: u.flag()}
-	})
-	e.Gaps = u.gaps()
-	return e
+	return unpackList(u, leastAddress, func(address *string) { *address = u.text() })
 }

@@ -14,8 +14,6 @@ type foreseen struct {
 
 // foresee has a flood reach the validators of some duties at a time, or at the next turn if that is later.
 // It is for the goroutine that applies blocks, or for the time between turns.
-//
-//lint:ignore U1000 the floods that use it come next
 func (sim *simulation) foresee(at time.Duration, duties []kernel.Duty) {
 	for _, duty := range duties {
 		sim.foreseen = append(sim.foreseen, foreseen{duty, at})
@@ -26,7 +24,11 @@ func (sim *simulation) foresee(at time.Duration, duties []kernel.Duty) {
 func (sim *simulation) deliverForeseen(now time.Duration) {
 	for _, f := range sim.foreseen {
 		if v := sim.validators[f.duty.To]; v.judge != nil && v.liar == nil && sim.clients.current(v.self) {
-			v.results.add(max(f.at, now), result{foreseen: &f.duty})
+			at := max(f.at, now)
+			if v.blocks.arrived > 0 { // It must first apply the block that the flood is about.
+				at = max(at, v.blocks.next())
+			}
+			v.results.add(at, result{foreseen: &f.duty})
 		}
 	}
 	sim.foreseen = nil
