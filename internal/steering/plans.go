@@ -10,32 +10,34 @@ import (
 
 // A plan is what steering remembers about a hearing.
 type plan struct {
-	_         struct{}           `cbor:",toarray"`
+	_ struct{} `cbor:",toarray"`
+
+	// Every look reads these.
 	Alarm     Clock              // when to look at it again unasked
 	Payer     string             // in whose name it is under way; none if it is kept only to be shared
 	Entered   Clock              // since when
 	Looked    certificate.Moment // when it was last looked at,
 	Queued    bool               // and whether it then stood in the models' queues, or waited for credit
 	InLine    bool               // it has a place in its lane's [callQueue]
+	Sure      bool               // it was called with enough seats for a sure count
+	Weighed   bool               // its leader's text has been put to a hearing
+	Passed    bool               // for some question
+	Crowd     bool               // many questions have waited on it at once,
+	OpensAll  bool               // so unless it has found that it needs them,
+	Unopened  ballot.Set         // it does without these commitments
 	Awaits    uint64             // the bits of the validators that it expects, so that few are looked at when one leaves
-	Excused   ballot.Set
-	Withheld  ballot.Set // the seats that have had their last chance
-	Assessed  int        // seats that have been counted toward their validators' standing
-	Sure      bool       // it was called with enough seats for a sure count
-	Weighed   bool       // its leader's text has been put to a hearing
-	Passed    bool       // for some question
-	Crowd     bool       // many questions have waited on it at once,
-	Unopened  ballot.Set // so it does without these commitments,
-	OpensAll  bool       // unless it has found that it needs them
-	Wanted    Clock      // since when its next call has been put off
-	Stuck     certificate.Moment
-	Bare      certificate.Moment // when a count first passed without a passage
-	Explainer int                // the seat that was last asked for one with its reveal, from 1
+	Explainer int                // the seat that was last asked for a passage with its reveal, from 1
+	reading   *gauge             // see [Steering.reading]
+	alarm     int                // its place among the alarms, from 1; 0 until it is kept
+	seats     int                // that are in seated
 
-	reading *gauge // see [Steering.reading]
-	alarm   int    // its place among the alarms, from 1; 0 until it is kept
-	seated  filter // the validators of its first so many seats
-	seats   int
+	Excused  ballot.Set
+	Withheld ballot.Set // the seats that have had their last chance
+	Assessed int        // seats that have been counted toward their validators' standing
+	Wanted   Clock      // since when its next call has been put off
+	Stuck    certificate.Moment
+	Bare     certificate.Moment // when a count first passed without a passage
+	seated   filter             // the validators of its first so many seats
 }
 
 // A filter has a bit for each of some validators. In a large network, others share those bits.
@@ -93,7 +95,21 @@ func (ps *plans) of(h *kernel.Hearing) *plan {
 
 func (ps *plans) at(slot int) *plan { return &ps.pages[slot/plansInAPage][slot%plansInAPage] }
 
-func (ps *plans) prefetch(h *kernel.Hearing) { prefetch.Value(ps.of(h)) }
+// prefetch fetches what a look will read of a hearing's plan.
+func (ps *plans) prefetch(h *kernel.Hearing) {
+	if p := ps.of(h); h.Seats() == 0 || !h.Awaited() {
+		prefetch.Value(p)
+	} else {
+		prefetch.Between(&p.Alarm, &p.seats)
+	}
+}
+
+// fetchAlarm fetches what [plans.keep] will write.
+func (ps *plans) fetchAlarm(p *plan) {
+	if p.alarm > 0 {
+		prefetch.Line(&ps.alarms[p.alarm-1])
+	}
+}
 
 // keep sets a plan's alarm.
 func (ps *plans) keep(h *kernel.Hearing, p *plan) {

@@ -164,7 +164,8 @@ func (s *Steering) due(leavers *filter) []*kernel.Hearing {
 			due = append(due, h.ID())
 		}
 	}
-	for _, a := range s.plans.alarms {
+	for i := range s.plans.alarms {
+		a := &s.plans.alarms[i]
 		isDeserted := a.awaits&leaving != 0 && s.plans.at(a.slot).seated.meets(leavers) && s.seatsLeaver(s.k.Hearing(a.hearing))
 		if a.at <= s.now.Clock || isDeserted {
 			due = append(due, a.hearing)
