@@ -20,15 +20,15 @@ func keyOf(b byte) ed25519.PrivateKey {
 // holdTogether reports whether well-formed claims pass as a group, and fails if the two ways of summing differ on that.
 func holdTogether(t *testing.T, claims []Claim) bool {
 	t.Helper()
-	equations := make([]equation, len(claims))
+	g := newGroup()
 	for i := range claims {
-		if !equations[i].read(&claims[i]) {
+		if !g.take(&claims[i]) {
 			t.Fatalf("signature %d is malformed", i)
 		}
 	}
-	terms := weigh(equations)
-	holds := sumIsSmall(terms)
-	if lanes.Available && lanes.SumIsSmall(terms) != holds {
+	terms := g.weigh()
+	holds := sumIsSmall(terms, len(claims))
+	if lanes.CanSum && lanes.SumIsSmall(terms) != holds {
 		t.Fatalf("the library says %v of %d signatures, and the lanes do not", holds, len(claims))
 	}
 	return holds
@@ -114,6 +114,22 @@ func TestAVerdictDoesNotDependOnCompany(t *testing.T) {
 				t.Errorf("%s, with %d others: got %v", name, others, got)
 			}
 		}
+	}
+}
+
+func TestForgeriesAreFoundAmongSeveralGroups(t *testing.T) {
+	all, want := slices.Repeat(claims(3), largestGroup), slices.Repeat([]bool{true}, 3*largestGroup)
+	for _, i := range []int{largestGroup - 1, len(all) - 1} {
+		all[i].Message, want[i] = nil, false
+	}
+	if !slices.Equal(Genuine(all), want) {
+		t.Error("some are misjudged")
+	}
+}
+
+func TestTheLibraryTakesPointsFromTheLanes(t *testing.T) {
+	if lanes.CanDecompress && !takesCoordinates {
+		t.Error("it lays them out otherwise, so signatures take half as long again")
 	}
 }
 
