@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -22,6 +23,9 @@ func TestTheSeatsOfAnAppealAreForeseenAsTheyAreThenCalled(t *testing.T) {
 			c.run(time.Second)
 			appeal := record.Request{Kind: record.Appeal, App: "claimant", Key: key, Subject: id.String()}
 			foreseen, _ := c.hall.ForeseeAppeal(&appeal)
+			if again, _ := must(hall.Restore(c.hall.Config(), c.host(), snapshotOf(c.hall))).ForeseeAppeal(&appeal); len(again) != len(foreseen) {
+				t.Errorf("a hall that has just been restored foresees %d seats, and not %d", len(again), len(foreseen))
+			}
 			called := slices.DeleteFunc(c.mustTake(appeal).Duties, func(d kernel.Duty) bool { return d.Kind != kernel.Sit })
 			isSame := func(a, b kernel.Duty) bool {
 				return a.To == b.To && a.Payer == b.Payer && a.Spare == b.Spare && a.Urgent == b.Urgent && a.Stage == b.Stage && a.Opinion() == b.Opinion() &&

@@ -216,6 +216,7 @@ func Restore(k *kernel.Kernel, settings Settings, snapshot []byte) (_ *Steering,
 		s.plans.keep(h, s.plans.of(h))
 	}
 	s.is.Plans = nil
+	s.noteHindered() // Seats may be foreseen before the next block.
 	s.noteHindered()
 	return s, rest, err
 }
