@@ -18,10 +18,11 @@ const module = "github.com/tallyhall/tallyhall/"
 // mayKnow is the table of packages in docs/ARCHITECTURE.md: what each may import
 // from this module, besides its own subpackages. The longest matching name applies.
 var mayKnow = map[string]string{
-	"record":         "signatures",
+	"record":         "signatures sha",
+	"sha":            "",
 	"signatures":     "",
 	"rules/ruling":   "",
-	"contract":       "rules/ruling web/dfa web/source web/selector web/notation rules/payout prefetch",
+	"contract":       "sha rules/ruling web/dfa web/source web/selector web/notation rules/payout prefetch",
 	"ballot":         "",
 	"accounts":       "record contract shelving spending strictjson rules/payout rules/ledger upgrade/stream prefetch",
 	"shelving":       "record",
@@ -30,7 +31,7 @@ var mayKnow = map[string]string{
 	"certificate":    "record contract ballot rules rules/payout upgrade/stream prefetch",
 	"kernel":         "record contract ballot rules certificate shelving spending rules/payout upgrade/stream prefetch",
 	"steering":       "record ballot rules/count certificate kernel prefetch",
-	"hall":           "record accounts contract ballot certificate kernel steering upgrade/stream",
+	"hall":           "record accounts contract ballot certificate kernel steering upgrade/stream prefetch",
 	"evidence":       "record contract web/dfa web/source",
 	"judge":          "record evidence contract certificate kernel web/article web/source",
 	"judge/desk":     "record contract certificate kernel judge spending web model durable errand",
@@ -49,7 +50,7 @@ var mayKnow = map[string]string{
 	"epoch":          "record hall seal strictjson",
 	"store/pebblefs": "durable",
 	"order":          "durable signatures store/pebblefs turns",
-	"store":          "record durable",
+	"store":          "sha record durable",
 	"client":         "record seal",
 	"cli/explain":    "client",
 	"api/explorer":   "",
@@ -73,7 +74,7 @@ var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios", "pro
 
 // Pure packages give the same output for the same input, on every node and in
 // the simulator.
-var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/legacy", "rules/payout", "rules/ledger", "rules/ruling", "evidence", "prefetch", "signatures", "signatures/lanes"}
+var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/legacy", "rules/payout", "rules/ledger", "rules/ruling", "evidence", "prefetch", "signatures", "signatures/lanes", "sha"}
 
 func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
 	eachFile(t, func(pkg, name string, file *ast.File) {

@@ -43,20 +43,28 @@ func (b *Books) fetchAsked(asks []*record.Request) {
 	b.Fetch(ids)
 }
 
-// Fetch readies up to [prefetch.Group] contracts for use.
-func (b *Books) Fetch(ids []string) {
-	slots, found := make([]**decoded, 0, prefetch.Group), make([]*decoded, 0, prefetch.Group)
+// FetchToShow readies up to [prefetch.Group] contracts for a reader who needs none of their terms.
+func (b *Books) FetchToShow(ids []string) { b.fetchRecent(ids, make([]*decoded, 0, prefetch.Group)) }
+
+// fetchRecent appends the recent contracts that it finds.
+func (b *Books) fetchRecent(ids []string, found []*decoded) []*decoded {
+	slots := make([]**decoded, 0, prefetch.Group)
 	for _, id := range ids {
 		slots = append(slots, b.recent.shortcut.slot(id))
+		prefetch.Line(slots[len(slots)-1])
 	}
 	for _, slot := range slots {
 		if *slot != nil {
 			found = append(found, *slot)
+			prefetch.Value(*slot)
 		}
 	}
-	for _, d := range found {
-		prefetch.Value(d)
-	}
+	return found
+}
+
+// Fetch readies up to [prefetch.Group] contracts for use.
+func (b *Books) Fetch(ids []string) {
+	found := b.fetchRecent(ids, make([]*decoded, 0, prefetch.Group))
 	for _, d := range found {
 		prefetch.Text(d.ID)
 		prefetch.List(d.first[0].State)

@@ -1,11 +1,12 @@
 package contract
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/sha"
 )
 
 // maxLinks bounds the links of one case: those that were cited, and those of every appeal.
@@ -45,7 +46,7 @@ func (c *Case) subjectUnder(template *[32]byte) (Subject, error) {
 	text := make([]byte, 0, 1024)
 	var marks [maxSources]PageMark
 	for i, address := range b.Sources {
-		digest := sha256.Sum256(append(text[len(text):], address...))
+		digest := sha.Sum(append(text[len(text):], address...), nil)
 		marks[i] = PageMark(digest[:])
 		text = appendCounted(appendCounted(text, address), b.readings[i].request.Select.Path)
 		text = append(text, b.readings[i].declared...)
@@ -53,7 +54,7 @@ func (c *Case) subjectUnder(template *[32]byte) (Subject, error) {
 	for _, r := range b.outlying {
 		text = append(text, r.declared...)
 	}
-	pages := sha256.Sum256(text)
+	pages := sha.Sum(text, nil)
 
 	text = append(append(append(text[:0], pages[:]...), template[:]...), byte(b.Quorum))
 	for i := range b.readings {
@@ -89,7 +90,7 @@ func (c *Case) subjectUnder(template *[32]byte) (Subject, error) {
 		}
 		text = appendTime(text, moment)
 	}
-	key := sha256.Sum256(text)
+	key := sha.Sum(text, nil)
 	return Subject{Key: [16]byte(key[:]), Pages: [16]byte(pages[:]), Marks: marks}, nil
 }
 

@@ -10,6 +10,7 @@
 //	config.go    what the validators agreed on
 //	clock.go     the network's own time
 //	books.go     how the books and the kernel see each other, and what the books are told after a block
+//	fetch.go     fetching questions from memory before they are shown
 //	flood.go     telling when appeals may have been crowded out of a block
 //	foresee.go   the duties of an appeal that has yet to reach the log
 //	snapshot.go  saving and restoring the state

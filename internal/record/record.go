@@ -10,6 +10,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+
+	"github.com/tallyhall/tallyhall/internal/sha"
 )
 
 // A Validator is named by its place in the network's list of members.
@@ -55,26 +57,17 @@ func (id QuestionID) String() string { return hex.EncodeToString(id[:]) }
 // hash made for one purpose is useless for another.
 func Hash(purpose string, parts ...[]byte) Digest {
 	const prefix = "tallyhall/"
-	var scratch [256]byte
+	var scratch [2*sha256.BlockSize + sha.Room]byte
 	buf := binary.BigEndian.AppendUint32(scratch[:0], uint32(len(prefix)+len(purpose)))
 	buf = append(append(buf, prefix...), purpose...)
 	for i, part := range parts {
 		buf = binary.BigEndian.AppendUint32(buf, uint32(len(part)))
-		if i == len(parts)-1 && len(buf)+len(part) > len(scratch) {
-			return hashJoined(buf, part)
+		if i == len(parts)-1 {
+			return sha.Sum(buf, part)
 		}
 		buf = append(buf, part...)
 	}
-	return sha256.Sum256(buf)
-}
-
-// hashJoined spares a copy of a long tail, such as a whole batch.
-func hashJoined(head, tail []byte) (d Digest) {
-	h := sha256.New()
-	h.Write(head)
-	h.Write(tail)
-	h.Sum(d[:0])
-	return d
+	return sha.Sum(buf, nil)
 }
 
 // Number encodes n for [Hash], as eight big-endian bytes.

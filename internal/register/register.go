@@ -80,11 +80,12 @@ func changesEntry(n kernel.Notice) bool { return n.Kind != kernel.Parked }
 func (r *Register) Turn(h *hall.Hall, batches []record.Verified, effects *hall.Effects) *Page {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, notice := range effects.Notices {
-		if changesEntry(notice) {
-			r.put(h, notice.Question)
+	noticed := func(i int) *certificate.Question { return effects.Notices[i].Question }
+	h.Show(len(effects.Notices), noticed, func(i int, q *certificate.Question) {
+		if changesEntry(effects.Notices[i]) {
+			r.put(h, q)
 		}
-	}
+	})
 	for _, q := range effects.Ended {
 		r.ring.remove(q.ID)
 	}

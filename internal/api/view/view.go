@@ -65,10 +65,11 @@ func Question(h *hall.Hall, o *kernel.Open) client.Question {
 func AppendNotices(notices []record.Notice, h *hall.Hall, effects hall.Effects) []record.Notice {
 	now := effects.Now
 	notices = slices.Grow(notices, len(effects.Notices))
-	for _, n := range effects.Notices {
-		q := n.Question
+	noticed := func(i int) *certificate.Question { return effects.Notices[i].Question }
+	h.Show(len(effects.Notices), noticed, func(i int, q *certificate.Question) {
+		n := &effects.Notices[i]
 		if q.Limits.Check {
-			continue
+			return
 		}
 		o := &kernel.Open{Question: q, Trouble: n.Trouble}
 		if n.Trouble != record.Well {
@@ -85,7 +86,7 @@ func AppendNotices(notices []record.Notice, h *hall.Hall, effects hall.Effects) 
 			notice.Side = q.Appeals[n.Appeal-1].Side.String()
 		}
 		notices = append(notices, notice)
-	}
+	})
 	return notices
 }
 

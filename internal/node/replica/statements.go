@@ -139,34 +139,25 @@ func (s *statements) addResults(h *hall.Hall, endings []ending) {
 	var taken atomic.Int64
 	inGroups(endings, cores, func(share []ending) []struct{} {
 		own := s.encoders[taken.Add(1)-1]
-		for group := range slices.Chunk(share, prefetch.Group) {
-			fetchEnded(group)
-			for _, e := range group {
-				i := int(e.seq - endings[0].seq)
-				s.block.Results[i] = own.encode(h, e, level.Height, firstLeaf+i)
-				level.Leaves[firstLeaf+i] = seal.Leaf(s.block.Results[i].Statement)
+		ended := func(n int) *certificate.Question { return share[n].question }
+		h.Show(len(share), ended, func(n int, _ *certificate.Question) {
+			if n%prefetch.Group == 0 {
+				fetchHearings(share[n:min(n+prefetch.Group, len(share))])
 			}
-		}
+			i := int(share[n].seq - endings[0].seq)
+			s.block.Results[i] = own.encode(h, share[n], level.Height, firstLeaf+i)
+			level.Leaves[firstLeaf+i] = seal.Leaf(s.block.Results[i].Statement)
+		})
 		return nil
 	})
 }
 
-// fetchEnded spares an encoder most waits for memory. Nothing has read a question's hearings since its window opened.
-func fetchEnded(group []ending) {
-	for _, e := range group {
-		prefetch.Value(e.question)
-	}
+// fetchHearings spares an encoder most waits for memory. Nothing has read a question's first hearing since its window opened.
+func fetchHearings(group []ending) {
 	hearings := make([]*certificate.Hearing, 0, prefetch.Group)
-	for _, e := range group {
-		prefetch.List(e.question.Rounds)
-		prefetch.List(e.question.Submission.Args)
-	}
 	for _, e := range group {
 		if rounds := e.question.Rounds; len(rounds) > 0 && rounds[0].Hearing != nil {
 			hearings = append(hearings, rounds[0].Hearing)
-			prefetch.Value(rounds[0].Hearing)
-			prefetch.List(rounds[0].Answer)
-			prefetch.List(rounds[0].Ranges)
 		}
 	}
 	for _, h := range hearings {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/sha"
 	"github.com/tallyhall/tallyhall/internal/store/lthash"
 )
 
@@ -44,13 +45,9 @@ func (m *mark) remove(r row) {
 	}
 }
 
-func (r row) digest() (digest [sha256.Size]byte) {
-	var head [256]byte
-	hash := sha256.New()
-	hash.Write(r.appendHead(append(head[:0], "tallyhall shelf row\x00"...)))
-	hash.Write(r.value)
-	hash.Sum(digest[:0])
-	return digest
+func (r row) digest() [sha256.Size]byte {
+	var head [2*sha256.BlockSize + sha.Room]byte
+	return sha.Sum(r.appendHead(append(head[:0], "tallyhall shelf row\x00"...)), r.value)
 }
 
 // A packed row is the lengths of its key and value, and then both.
