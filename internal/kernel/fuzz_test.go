@@ -212,6 +212,7 @@ func (p *player) move(h *kernel.Hearing) {
 	if !p.oneIn(4) {
 		p.k.Close(h, nil, 3, 0)
 	}
+	p.k.Hush(h, kernel.Hush{Reveals: h.Seats(), Closing: p.k.Now().Clock + time.Duration(h.ID()%3)*time.Second, Watched: h.ID()%2 == 0})
 	if h.Seats() > 0 {
 		p.k.Recall(h, 0)
 	}

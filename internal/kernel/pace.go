@@ -193,27 +193,3 @@ func (q *Question) excuse(wait certificate.Clock) {
 
 // Aside reports whether the last Ration of its hearing set a question aside.
 func (q *Question) Aside() bool { return q.aside }
-
-// A Hush is how many commitments, or how many reveals, a hearing must have before it is worth another look.
-type Hush struct {
-	_                struct{} `cbor:",toarray"`
-	Commits, Reveals int
-}
-
-// Hush is a move: it keeps a hearing out of [Kernel.Touched] until so many votes have come, or any other news.
-func (k *Kernel) Hush(h *Hearing, hush Hush) { h.hush = hush }
-
-func (k *Kernel) heard(h *Hearing, step *step, awaited *int) {
-	step.took = k.is.Now.Clock - step.since
-	h.copy = nil
-	*awaited--
-	if *awaited <= 0 {
-		k.touch(h)
-	}
-}
-
-func (k *Kernel) touch(h *Hearing) {
-	if !h.touched {
-		h.touched, k.touched = true, append(k.touched, h)
-	}
-}

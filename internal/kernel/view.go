@@ -164,10 +164,8 @@ func (h *Hearing) Seat(i int) Seat {
 	return Seat{h.order[i], step.trouble, step.stage, step.since}
 }
 
-// Timing returns the height at which a seat came to its stage, and how long it took to commit or, if it has, to reveal.
-func (h *Hearing) Timing(seat int) (height uint64, took certificate.Clock) {
-	return h.steps[seat].height, h.steps[seat].took
-}
+// ClosedAt returns the height at which a seat's commitment was closed, or 0.
+func (h *Hearing) ClosedAt(seat int) uint64 { return h.is.Record.Seats[seat].Closed }
 
 // Vote returns what a seat revealed, or nil. The caller must not change it.
 func (h *Hearing) Vote(seat int) record.Vote { return h.is.Record.Vote(seat) }

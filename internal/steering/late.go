@@ -68,8 +68,7 @@ func (s *Steering) revealDue(h *kernel.Hearing, seat int, due Clock) Clock {
 	if s.now.Clock < due {
 		return due
 	}
-	closed, _ := h.Timing(seat)
-	if s.is.Validators[h.Seat(seat).Validator].Heard >= min(closed, s.is.Roll.sealed()) { // Only a seal makes it say how far it has got.
+	if s.is.Validators[h.Seat(seat).Validator].Heard >= min(h.ClosedAt(seat), s.is.Roll.sealed()) { // Only a seal makes it say how far it has got.
 		return due
 	}
 	return min(s.now.Clock+1, due+shortLag)

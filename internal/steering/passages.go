@@ -26,6 +26,21 @@ func (s *Steering) close(h *kernel.Hearing, p *plan) {
 	s.k.Close(h, p.Unopened, explainers, h.LacksTexts(t.Agreed))
 }
 
+// closesPlainly returns until when [Steering.close] would ask no seat of a hearing for anything but its reveal, if nothing new is revealed.
+func (s *Steering) closesPlainly(h *kernel.Hearing, p *plan) Clock {
+	switch agreed := h.Waiting()[0].Tally().Agreed; {
+	case h.OnWordings():
+		return never
+	case h.LacksTexts(agreed) > 0:
+		return 0
+	case h.Explained(agreed):
+		return never
+	case s.expectsPassage(h, p):
+		return h.Seat(p.Explainer-1).Since + s.timeToExplain()
+	}
+	return 0
+}
+
 // firstUnclosed returns the first seat whose commitment is about to be closed, or -1.
 func firstUnclosed(h *kernel.Hearing, p *plan) int {
 	for i := range h.EachUnrevealed {

@@ -13,23 +13,23 @@ type plan struct {
 	_ struct{} `cbor:",toarray"`
 
 	// Every look reads these.
-	Alarm     Clock              // when to look at it again unasked
-	Payer     string             // in whose name it is under way; none if it is kept only to be shared
-	Entered   Clock              // since when
-	Looked    certificate.Moment // when it was last looked at,
-	Queued    bool               // and whether it then stood in the models' queues, or waited for credit
-	InLine    bool               // it has a place in its lane's [callQueue]
-	Sure      bool               // it was called with enough seats for a sure count
-	Weighed   bool               // its leader's text has been put to a hearing
-	Passed    bool               // for some question
-	Crowd     bool               // many questions have waited on it at once,
-	OpensAll  bool               // so unless it has found that it needs them,
-	Unopened  ballot.Set         // it does without these commitments
-	Awaits    uint64             // the bits of the validators that it expects, so that few are looked at when one leaves
-	Explainer int                // the seat that was last asked for a passage with its reveal, from 1
-	reading   *gauge             // see [Steering.reading]
-	alarm     int                // its place among the alarms, from 1; 0 until it is kept
-	seats     int                // that are in seated
+	Alarm     Clock      // when to look at it again unasked
+	Payer     string     // in whose name it is under way; none if it is kept only to be shared
+	Entered   Clock      // since when
+	Looked    Clock      // when it was last looked at,
+	Queued    bool       // and whether it then stood in the models' queues, or waited for credit
+	InLine    bool       // it has a place in its lane's [callQueue]
+	Sure      bool       // it was called with enough seats for a sure count
+	Weighed   bool       // its leader's text has been put to a hearing
+	Passed    bool       // for some question
+	Crowd     bool       // many questions have waited on it at once,
+	OpensAll  bool       // so unless it has found that it needs them,
+	Unopened  ballot.Set // it does without these commitments
+	Awaits    uint64     // the bits of the validators that it expects, so that few are looked at when one leaves
+	Explainer int        // the seat that was last asked for a passage with its reveal, from 1
+	reading   *gauge     // see [Steering.reading]
+	alarm     int        // its place among the alarms, from 1; 0 until it is kept
+	seats     int        // that are in seated
 
 	Excused  ballot.Set
 	Withheld ballot.Set // the seats that have had their last chance

@@ -117,6 +117,7 @@ func (s *Steering) Steer() {
 	s.now = s.k.Now()
 	leavers := s.callRoll()
 	s.noteHindered()
+	s.timeSeats()
 	s.resume()
 	s.steerAll(s.due(&leavers))
 	s.steerTouched()
