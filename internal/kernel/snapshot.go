@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -25,26 +26,16 @@ func (k *Kernel) Freeze() iter.Seq[[]byte] {
 	first := preamble{State: k.is, Questions: len(k.questions), Hearings: len(live)}
 	first.State.Keyed, first.State.Turns = slices.Clone(k.is.Keyed), slices.Clone(k.is.Turns)
 	first.State.Lines = maps.Clone(k.is.Lines)
-	first.State.Dockets = make(map[string]*docket, len(k.folders))
-	for contract, f := range k.folders {
-		if f.docket != nil {
-			first.State.Dockets[contract] = new(*f.docket)
-		}
-	}
-	questions, byID := make([]questionState, 0, len(k.questions)), make([]*questionState, len(k.questions))
-	for _, q := range k.questions {
-		questions = append(questions, q.is)
-		frozen := &questions[len(questions)-1]
-		frozen.Record.Appeals, byID[len(questions)-1] = slices.Clone(frozen.Record.Appeals), frozen
-	}
-	hearings := make([]*savedHearing, len(live))
-	for i, h := range live {
-		hearings[i] = new(k.save(h))
-		for _, q := range h.waiting {
-			hearings[i].Waiting = append(hearings[i].Waiting, q.is.Record.ID)
-		}
-	}
+	dockets, questions, hearings := k.copyDockets(), k.copyQuestions(), k.saveAll(live)
 	return func(yield func([]byte) bool) {
+		first.State.Dockets = make(map[string]*docket, len(dockets))
+		for i := range dockets {
+			first.State.Dockets[dockets[i].contract] = &dockets[i].docket
+		}
+		byID := make([]*questionState, len(questions))
+		for i := range questions {
+			byID[i] = &questions[i]
+		}
 		slices.SortFunc(byID, func(a, b *questionState) int { return bytes.Compare(a.Record.ID[:], b.Record.ID[:]) })
 		var records certificate.Series
 		var rest questionState
@@ -53,9 +44,55 @@ func (k *Kernel) Freeze() iter.Seq[[]byte] {
 			rest.Record = certificate.Question{}
 			return records.Append(record.AppendEncoded(to, &rest), &(*q).Record)
 		}
-		appendHearing := func(to []byte, h **savedHearing) []byte { return (*h).appendTo(to, &rest.Record) }
+		appendHearing := func(to []byte, h *savedHearing) []byte { return h.appendTo(to, &rest.Record) }
 		_ = yield(record.Encode(&first)) && record.AppendEach(byID, appendQuestion, yield) && record.AppendEach(hearings, appendHearing, yield)
 	}
+}
+
+// Every node stands still for these three at the same block. All that they copy has long left the caches, so they fetch it ahead.
+
+type contractsDocket struct {
+	contract string
+	docket   docket
+}
+
+func (k *Kernel) copyDockets() []contractsDocket {
+	folders := slices.AppendSeq(make([]*folder, 0, len(k.folders)), maps.Values(k.folders))
+	copies := make([]contractsDocket, 0, len(folders))
+	prefetch.Each(len(folders),
+		func(i int) { prefetch.Value(folders[i]) },
+		func(i int) {
+			if f := folders[i]; f.docket != nil {
+				copies = append(copies, contractsDocket{f.contract, *f.docket})
+			}
+		})
+	return copies
+}
+
+func (k *Kernel) copyQuestions() []questionState {
+	all := slices.AppendSeq(make([]*Question, 0, len(k.questions)), maps.Values(k.questions))
+	copies := make([]questionState, len(all))
+	prefetch.Each(len(all),
+		func(i int) { prefetch.Value(&all[i].is) },
+		func(i int) {
+			copies[i] = all[i].is
+			copies[i].Record.Appeals = slices.Clone(copies[i].Record.Appeals)
+		})
+	return copies
+}
+
+func (k *Kernel) saveAll(live []*Hearing) []savedHearing {
+	saved := make([]savedHearing, len(live))
+	prefetch.Each(len(live),
+		func(i int) { prefetch.Value(live[i]) },
+		func(i int) { live[i].fetchSaved() },
+		func(i int) {
+			saved[i] = k.save(live[i])
+			for _, q := range live[i].waiting {
+				saved[i].Waiting = append(saved[i].Waiting, q.is.Record.ID)
+			}
+		})
+	return saved
 }
 
 // Restore returns the kernel that a snapshot starts with, and what follows it. The
