@@ -166,3 +166,14 @@ func TestADrawIsEvenAndKeepsItsOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestAWordHasABitForEachOfItsNumbers(t *testing.T) {
+	for size := range 200 {
+		s := SetOf(size, func(v int) bool { return v%3 == 0 || v%7 == 0 })
+		for v := range 256 {
+			if has := s.Word(v/64)>>(v%64)&1 != 0; has != s.Has(v) {
+				t.Fatalf("in a set of numbers under %d, the bit for %d is %v", size, v, has)
+			}
+		}
+	}
+}
