@@ -11,7 +11,7 @@ const earlySeats = 48
 // ForeseeDraws returns the duties that the first calls of a height's hearings will probably give, once the log has brought its seal.
 // It changes nothing. It returns none for a hearing that may have to wait for its turn or for credit.
 func (s *Steering) ForeseeDraws(height uint64, seed record.Digest) (duties []kernel.Duty) {
-	if s.is.Budget.Short > 0 || s.is.Budget.Credit <= 0 || s.is.Live >= s.mostLive() || s.pressed() {
+	if !s.callsAtOnce() {
 		return nil
 	}
 	for h := range s.k.Drawing(height, seed, earlySeats) {
@@ -23,6 +23,11 @@ func (s *Steering) ForeseeDraws(height uint64, seed record.Digest) (duties []ker
 		duties = append(duties, s.k.Calling(h, min(seats, earlySeats), spare, urgent)...)
 	}
 	return duties
+}
+
+// callsAtOnce reports whether a new hearing will probably wait neither for its turn, nor for credit, nor in the models' queues.
+func (s *Steering) callsAtOnce() bool {
+	return s.is.Budget.Short <= 0 && s.is.Budget.Credit > 0 && s.is.Live < s.mostLive() && !s.pressed()
 }
 
 // firstCall returns how many seats a hearing that has none would call for a question, from which they are spare, and whether they are urgent.
