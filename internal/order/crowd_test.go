@@ -63,7 +63,7 @@ func (w *stopwatch) start(f frame) {
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if step := (slot{f.at().height, 0, cmtproto.SignedMsgType(f.body()[ed25519.SignatureSize])}); step != w.sent {
+	if step := (slot{f.at().height, 0, cmtproto.SignedMsgType(f.body()[tallyHeaderBytes])}); step != w.sent {
 		w.sent, w.since, w.stopped = step, time.Now(), map[string]bool{}
 	}
 }
@@ -256,7 +256,7 @@ func (c *crowd) propose(at position, block types.BlockID, parts *types.PartSet) 
 func (c *crowd) tally(at position, votes []*types.Vote) {
 	time.Sleep(wave)
 	r := c.chain.latest()
-	f := tallyFrame(r, at, c.keys[r.proposer(at.turn())], packed(votes[:r.supermajority()]...).body())
+	f := tallyFrame(r, at, r.proposer(at.turn()), c.keys[r.proposer(at.turn())], packed(votes[:r.supermajority()]...).body())
 	for _, n := range c.neighbours[:2] {
 		n.send(f)
 	}

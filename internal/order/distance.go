@@ -13,7 +13,7 @@ import (
 //
 //   - It adds a few peers that are near, so that what has reached a region gets round it without leaving.
 //   - As proposer it deals a copy of its block to each region, and it pulls parts from afar only if nobody near has them.
-//   - It floods its votes, since the way by a teller crosses twice.
+//   - It sends its votes to more tellers, so that each region most likely has one.
 //
 // A peer can seem as far as it likes. That costs a node packets, and the ordinary links all stay.
 
@@ -91,6 +91,17 @@ func (c *Comet) Peers() (near, far int) {
 func (g *gossip) isWide() bool {
 	_, far := g.distances()
 	return far > 1
+}
+
+// longestTrip is that to the furthest region, or 0 in a network that is not wide. The caller holds mu.
+func (g *gossip) longestTrip() (longest time.Duration) {
+	const believable = 300 * time.Millisecond
+	for _, p := range g.peers {
+		if p.isFar() && g.isWide() {
+			longest = max(longest, min(p.shortest, believable))
+		}
+	}
+	return longest
 }
 
 // regionsOf groups peers that are about equally far, the nearest first.

@@ -1,7 +1,6 @@
 package order
 
 import (
-	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -38,7 +37,7 @@ const (
 	kindVotes                    // several validators' votes for one choice; see votes.go
 	kindSupply                   // a stripe that the sender has, or is being sent
 	kindWhole                    // says that the sender has all of this round's block
-	kindTally                    // a kindVotes under the signature of its round's proposer; see teller.go
+	kindTally                    // a kindVotes under the signature of one of its round's tellers; see teller.go
 	kindPing                     // asks for a kindPong; see distance.go
 	kindPong
 	kindLane    // offers one lane of a height's stream; see stream.go
@@ -92,7 +91,7 @@ func gossipLimits(numbers int) limits {
 	return limits{
 		kindStatus: 1, kindPull: len(stripe{}), kindSupply: len(stripe{}), kindWhole: 0, kindWant: 0, kindServed: 0, kindPruned: 0, kindPing: 0, kindPong: 0,
 		kindProposal: maxSignedBytes, kindVote: maxSignedBytes, kindPolka: majorityBytes, kindCommit: majorityBytes,
-		kindVotes: choiceBytes + numbers*rowBytes, kindTally: ed25519.SignatureSize + choiceBytes + numbers*rowBytes,
+		kindVotes: choiceBytes + numbers*rowBytes, kindTally: tallyHeaderBytes + choiceBytes + numbers*rowBytes,
 		kindLane: streamHeaderBytes, kindJoin: len(stripe{}), kindChunk: streamHeaderBytes + chunkBytes, kindOutline: streamHeaderBytes + maxOutlineBytes,
 		kindSeal: MaxSealBytes,
 		kindPart: maxPartBytes, kindDecided: maxDecidedBytes, kindDemand: demandHeaderBytes + maxDemanded,

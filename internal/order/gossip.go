@@ -33,8 +33,10 @@ type gossip struct {
 	passing sync.Mutex
 	// checkingDemand keeps links that bring the same demands at once from each checking them.
 	checkingDemand sync.Mutex
-	draft          *draft // for consensus's goroutine alone
-	flooded        flooded
+	// checkingTally does the same for several tellers' tallies. It is a channel, since its holder waits for a timer.
+	checkingTally chan struct{}
+	draft         *draft // for consensus's goroutine alone
+	flooded       flooded
 
 	// Consensus takes mu while holding its own lock, so never call it under mu.
 	mu             sync.Mutex
@@ -89,7 +91,7 @@ type item struct {
 
 func newGossip(c *Comet, at position) *gossip {
 	return &gossip{
-		Comet: c, seed: maphash.MakeSeed(), sieve: newSieve(atOnce), told: newSieve(keptBack), checked: newChecked(),
+		Comet: c, seed: maphash.MakeSeed(), sieve: newSieve(atOnce), told: newSieve(keptBack), checked: newChecked(), checkingTally: make(chan struct{}, 1),
 		at: at, news: time.Now(), pruned: map[mesh.Key]pruning{}, open: newShelf(at.height), previous: newShelf(0),
 	}
 }
@@ -98,7 +100,7 @@ func newShelf(height int64) *shelf {
 	return &shelf{
 		height: height, seen: map[itemID]*item{}, blocks: map[int32]*proposed{}, fresh: map[mesh.Key]int{},
 		shown: map[majority]bool{}, voted: map[voterSlot]bool{}, turnout: map[slot]int{}, demands: newDemands(),
-		telling: telling{tallied: map[poll]bool{}, rows: map[voteHead][]byte{}},
+		telling: newTelling(),
 	}
 }
 
@@ -146,7 +148,7 @@ func (g *gossip) announce() {
 	g.wakePeers()
 }
 
-// onVote takes each vote that consensus has counted. One that the sieve has not shelved leaves at once, for its teller if it is this node's own.
+// onVote takes each vote that consensus has counted. One that the sieve has not shelved leaves at once, for its tellers if it is this node's own.
 func (g *gossip) onVote(rs *cstypes.RoundState, v *types.Vote, own bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -50,7 +50,7 @@ func (g *gossip) noteHeld(p *peer, id itemID) (fresh bool, err error) {
 	if known {
 		return false, nil
 	}
-	perRound := 3*g.chain.at(g.at.height).size() + int(maxParts) + 4 // with a proposal, its outline and two majorities
+	perRound := 3*g.chain.at(g.at.height).size() + int(maxParts) + 2*mostTellers + 4 // with a proposal, its outline and two majorities
 	g.open.fresh[p.link.Key]++
 	if g.open.fresh[p.link.Key] > perRound*int(g.at.round+2) {
 		delete(g.open.seen, id)

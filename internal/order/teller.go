@@ -3,6 +3,7 @@ package order
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -13,17 +14,39 @@ import (
 	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
-// To flood every vote costs each node dozens of packets a step, and a check of signatures at every hop.
+// To flood every vote costs each node hundreds of packets a block, and a check of signatures at every hop.
 //
-// So a vote for a block goes first to the round's proposer alone, as its teller. That one has just shown that it is alive, and
-// could fail the round anyway. Once it holds a majority it floods them as one tally, under its own signature. A node
-// passes a step's first tally on for that signature alone, and only then checks the votes in it, as one group.
+// So a vote goes first to a few tellers alone: the round's proposer, and those of the turns before. They were alive a moment ago, and every
+// node has a link to them. A teller that holds a majority floods it as one tally, under its own signature. A node passes a tally on for that
+// signature alone, and only then checks the votes in it, as one group. Once one has proved to hold a majority, it ignores the step's others.
+//
+// The quickest teller thus ends each step. A network that spans regions uses so many that each region most likely has one, and a vote crosses once.
 //
 // A teller is trusted with nothing but time. Every vote that a node has kept back, its own or a tally's, is flooded
 // after all if the next step does not come soon. So what one honest node holds still reaches the others.
 
+// A node sends its vote to nearTellers, or to mostTellers in a wide network. Of three regions of one size, those then miss one in a round in nine.
+const nearTellers, mostTellers = 3, 8
+
 // hasTellers reports whether some members are not each other's peers. Otherwise gossip is the shorter way.
 func (r *roster) hasTellers() bool { return r.size() > usualPeers+1 }
+
+// tellers returns those of a round, its proposer first.
+func (r *roster) tellers(at position) (members [mostTellers]int) {
+	for i := range members {
+		members[i] = r.proposer(at.turn() + int64(mostTellers*r.size()-i))
+	}
+	return members
+}
+
+func (r *roster) isTeller(at position, member int) bool {
+	tellers := r.tellers(at)
+	return r.hasTellers() && slices.Contains(tellers[:], member)
+}
+
+func (h voteHead) step() slot {
+	return slot{h.at.height, h.at.round, cmtproto.SignedMsgType(h.choice[0])}
+}
 
 // A poll is the votes of one step that go to one teller.
 type poll struct {
@@ -31,47 +54,52 @@ type poll struct {
 	teller int
 }
 
-// pollOf gives votes for no block to the next proposer, since this round's is most likely dead.
-func (r *roster) pollOf(h voteHead) poll {
-	turn := h.at.turn()
-	if h.isForNothing() {
-		turn++
-	}
-	return poll{slot{h.at.height, h.at.round, cmtproto.SignedMsgType(h.choice[0])}, r.proposer(turn)}
-}
-
 // telling is a shelf's part in that. The gossip's mutex guards it.
 type telling struct {
-	tallied map[poll]bool
-	rows    map[voteHead][]byte // of the votes for which this node is the teller
+	heard   map[poll]bool       // a tally has come
+	tallied map[slot]bool       // a tally that holds a majority is shelved
+	rows    map[voteHead][]byte // of the votes for which this node is a teller
 	kept    []*item             // shelved, but not yet among the items
 	keptFor slot                // the latest step of those
 }
+
+func newTelling() telling {
+	return telling{heard: map[poll]bool{}, tallied: map[slot]bool{}, rows: map[voteHead][]byte{}}
+}
+
+// A tally's body is its teller's number, a signature, and the body of a kindVotes.
+const tallyHeaderBytes = 2 + ed25519.SignatureSize
 
 func signedTally(r *roster, at position, votes []byte) []byte {
 	return fmt.Appendf(nil, "tallyhall tally %s %d %d %x", r.chainID, at.height, at.round, sha256.Sum256(votes))
 }
 
-// tallyFrame signs the body of a kindVotes.
-func tallyFrame(r *roster, at position, key ed25519.PrivateKey, votes []byte) frame {
-	return newFrame(kindTally, at, slices.Concat(ed25519.Sign(key, signedTally(r, at, votes)), votes))
+func tallyFrame(r *roster, at position, teller int, key ed25519.PrivateKey, votes []byte) frame {
+	return newFrame(kindTally, at, slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(teller)), ed25519.Sign(key, signedTally(r, at, votes)), votes))
 }
 
-// tell sends this node's own vote to its teller, if it has one, and returns when peers are to get it. The caller holds mu.
+// tell sends this node's own vote to its tellers, if it has any that answer, and returns when peers are to get it. The caller holds mu.
 func (g *gossip) tell(v *types.Vote, f frame) haste {
-	r := g.chain.at(v.Height)
-	poll := r.pollOf(packVote(v).voteHead)
-	way := g.courier.route(poll.teller)
-	if !r.hasTellers() || g.isWide() || way.owesAnswer() {
+	r, wanted, when := g.chain.at(v.Height), nearTellers, atOnce
+	if !r.hasTellers() {
 		return atOnce
+	} else if g.isWide() {
+		wanted = mostTellers
 	}
-	if !g.open.tallied[poll] {
-		way.send(f)
+	tellers := r.tellers(f.at())
+	for _, teller := range tellers[:wanted] {
+		way := g.courier.route(teller)
+		if way.owesAnswer() {
+			continue
+		}
+		if when = keptBack; !g.open.tallied[slotOf(v).slot] {
+			way.send(f)
+		}
 	}
-	return keptBack
+	return when
 }
 
-// admitTold takes a vote that was sent to this node as its teller.
+// admitTold takes a vote that was sent to this node as a teller.
 func (g *gossip) admitTold(link *mesh.Link, f frame) (news bool, err error) {
 	v, err := decodeVote(f)
 	if err != nil || v.Height != g.progress.get().height {
@@ -91,67 +119,87 @@ func (g *gossip) admitTold(link *mesh.Link, f frame) (news bool, err error) {
 
 func (g *gossip) isTeller(h voteHead) bool {
 	r := g.chain.at(h.at.height)
-	return r.hasTellers() && r.pollOf(h).teller == g.cfg.Self && g.servesIn(r)
+	return r.isTeller(h.at, g.cfg.Self) && g.servesIn(r)
 }
 
-// count adds a validator's first vote in a step to this node's tally, if it is the teller. The caller holds mu.
+// count adds a validator's first vote in a step to this node's tally, if it is a teller and has passed on no other's. The caller holds mu.
 func (g *gossip) count(p packedVote) {
-	if !g.isTeller(p.voteHead) {
+	r, s := g.chain.at(p.at.height), g.open
+	if s.tallied[p.step()] || !g.isTeller(p.voteHead) {
 		return
 	}
-	r, s := g.chain.at(p.at.height), g.open
 	s.rows[p.voteHead] = append(s.rows[p.voteHead], p.row[:]...)
 	if rows := s.rows[p.voteHead]; len(rows) == r.supermajority()*rowBytes {
-		s.tallied[r.pollOf(p.voteHead)] = true
-		g.shelve(tallyFrame(r, p.at, g.cfg.Key, slices.Concat(p.choice[:], rows)))
+		s.tallied[p.step()] = true
+		g.shelve(tallyFrame(r, p.at, g.cfg.Self, g.cfg.Key, slices.Concat(p.choice[:], rows)))
 	}
 }
 
 // admitTally blames no peer for what is under the teller's signature.
 func (g *gossip) admitTally(p *peer, f frame) (news bool, err error) {
-	if len(f.body()) <= ed25519.SignatureSize {
+	if len(f.body()) <= tallyHeaderBytes+choiceBytes {
 		return false, errMalformed
 	}
-	at, signature, body := f.at(), f.body()[:ed25519.SignatureSize], f.body()[ed25519.SignatureSize:]
+	at, signature, body := f.at(), f.body()[2:tallyHeaderBytes], f.body()[tallyHeaderBytes:]
 	fresh, err := g.note(p, f)
 	if !fresh {
 		return false, err
 	}
-	r := g.chain.at(at.height)
-	packed, err := rowsIn(at, body, p.packed)
-	switch {
-	case err != nil || !types.IsVoteTypeValid(cmtproto.SignedMsgType(body[0])):
+	r, from := g.chain.at(at.height), poll{voteHead{at, [choiceBytes]byte(body)}.step(), int(binary.BigEndian.Uint16(f.body()))}
+	if !types.IsVoteTypeValid(from.Step) || !r.isTeller(at, from.teller) {
 		return false, errMalformed
-	case !r.keys[r.pollOf(packed[0].voteHead).teller].VerifySignature(signedTally(r, at, body), signature):
-		return false, errForged
-	case !g.shelveTally(r.pollOf(packed[0].voteHead), f):
-		return false, nil
 	}
 
-	g.relayFirst()
+	g.checkingTally <- struct{}{}
+	defer func() { <-g.checkingTally }()
+	if !g.wantsTally(from) {
+		return false, nil
+	}
+	packed, err := rowsIn(at, body, p.packed)
+	if err != nil {
+		return false, err
+	} else if !r.keys[from.teller].VerifySignature(signedTally(r, at, body), signature) {
+		return false, errForged
+	}
 	p.packed = packed
-	votes := make([]*types.Vote, 0, len(packed))
+	g.shelveTally(from, f)
+	g.relayFirst()
+
+	votes, voters := make([]*types.Vote, 0, len(packed)), make([]bool, r.size())
 	for i := range packed {
-		if v, err := r.unpackVote(packed[i]); err == nil && !g.chain.recoveries().void(v.Height, v.Timestamp) {
-			votes = append(votes, v)
+		if v, err := r.unpackVote(packed[i]); err == nil && !voters[v.ValidatorIndex] && !g.chain.recoveries().void(v.Height, v.Timestamp) {
+			votes, voters[v.ValidatorIndex] = append(votes, v), true
 		}
 	}
-	if len(votes) > 0 && !slices.Contains(g.checked.check(g.chain, votes...), false) {
-		g.pass(keptBack, votes...)
+	if len(votes) == 0 || slices.Contains(g.checked.check(g.chain, votes...), false) {
+		return true, nil
 	}
+	if len(votes) >= r.supermajority() {
+		g.settle(from.slot)
+	}
+	g.pass(keptBack, votes...)
 	return true, nil
 }
 
-// shelveTally reports whether a tally is the first of its poll, at the open height.
-func (g *gossip) shelveTally(p poll, f frame) bool {
+// wantsTally reports whether a tally would be its teller's first for a step of the open height, and that step has no majority yet.
+func (g *gossip) wantsTally(from poll) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.open.height != p.Height || g.open.tallied[p] {
-		return false
-	}
-	g.open.tallied[p] = true
+	return g.open.height == from.Height && !g.open.heard[from] && !g.open.tallied[from.slot]
+}
+
+func (g *gossip) shelveTally(from poll, f frame) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.open.heard[from] = true
 	g.shelve(f)
-	return true
+}
+
+// settle notes that a step's tally has proved to hold a majority.
+func (g *gossip) settle(step slot) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.open.tallied[step] = true
 }
 
 // A haste says when a vote that is shelved goes on to the peers.
@@ -171,7 +219,7 @@ func (g *gossip) passOn(it *item, step slot, when haste) {
 		return
 	}
 	s.keptFor = step
-	time.AfterFunc(g.progress.get().tellerLimit, func() {
+	time.AfterFunc(g.progress.get().tellerLimit+g.longestTrip(), func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		if s.keptFor != step {

@@ -34,7 +34,7 @@ func (s script) majorityFor(round int32, block types.BlockID) (votes []*types.Vo
 }
 
 func (s script) tally(signer int64, votes ...*types.Vote) error {
-	f := tallyFrame(s.victim.chain.latest(), position{height: 1}, s.member(signer).Key, packed(votes...).body())
+	f := tallyFrame(s.victim.chain.latest(), position{height: 1}, s.member(signer).Self, s.member(signer).Key, packed(votes...).body())
 	return s.tell(f.kind(), f.at(), f.body())
 }
 
@@ -60,7 +60,7 @@ func testATallyIsCountedAndPassedOnInPlaceOfItsVotes(t *testing.T) {
 	s, block := tellerScript(t, time.Hour)
 	majority := s.majorityFor(0, block)
 	if err := s.tally(turnB, majority...); !errors.Is(err, errJunk) {
-		t.Errorf("a tally that is not the proposer's got %v", err)
+		t.Errorf("a tally that is no teller's got %v", err)
 	}
 	s.must(s.tally(turnL, majority...))
 	s.must(s.tally(turnL, majority[1:]...))
@@ -211,5 +211,54 @@ func testAConvoyLeavesTheVoteThatMakesAMajorityToConsensus(t *testing.T) {
 	}
 	if convoy, _ = g.shelveFirsts(keptBack, s.majorityFor(1, block)); len(convoy) != 5 {
 		t.Errorf("of 7 votes without its own, %d are in the convoy; 5 leave room for its own, short of a majority", len(convoy))
+	}
+}
+
+// Turn 0 has the tellers of turns 0, 9, 8 and so on.
+func TestLyingTellersCannotKeepANodeFromAnHonestTally(t *testing.T) {
+	virtual.Parallel(t, testLyingTellersCannotKeepANodeFromAnHonestTally)
+}
+
+func testLyingTellersCannotKeepANodeFromAnHonestTally(t *testing.T) {
+	s, block := tellerScript(t, time.Hour)
+	majority := s.majorityFor(0, block)
+	forged := majority[0].Copy()
+	forged.Signature = majority[1].Signature
+	s.must(s.tally(turnL, append([]*types.Vote{forged}, majority[1:]...)...))
+	s.must(s.tally(turnL, majority...)) // A teller is heard once.
+	s.must(s.tally(9, slices.Repeat(majority[:1], 7)...))
+	s.must(s.tally(8, majority[:6]...))
+	if s.counted(majority[6]) {
+		t.Fatal("it took a second tally from one teller")
+	}
+	s.must(s.tally(7, majority...))
+	s.await("the majority", func() bool { return s.counted(majority[6]) })
+	s.must(s.tally(6, s.majorityFor(0, block)...))
+	if tallies, votes := s.passedOn(0); tallies != 4 || votes > 0 {
+		t.Errorf("it passes on %d tallies and %d votes; want the three false ones and the first true one", tallies, votes)
+	}
+}
+
+// With the proposer for its only teller, a round in which that can send but not hear would wait for the flood, twice.
+func TestOneDeafTellerDelaysNoVotes(t *testing.T) {
+	virtual.Parallel(t, testOneDeafTellerDelaysNoVotes)
+}
+
+func testOneDeafTellerDelaysNoVotes(t *testing.T) {
+	c, watch := newCluster(t, 13), new(failedRounds)
+	r := newRoster(c.configs[0])
+	deaf, reader := r.turns[5], r.turns[6]
+	c.configs[reader].Watch = watch
+	c.wire()
+	c.run()
+	calls, callers := r.neighbours(deaf, usualPeers)
+	c.partition(func(a, b int) bool {
+		return (a == deaf) != (b == deaf) && !slices.Contains(append(calls, callers...), a+b-deaf)
+	})
+	c.block(reader, c.nodes[reader].Head()+13)
+	watch.late.Store(0)
+	c.block(reader, c.nodes[reader].Head()+26)
+	if late := watch.late.Load(); late > 0 {
+		t.Errorf("it flooded its votes %d times", late)
 	}
 }
