@@ -145,6 +145,9 @@ func (g *gossip) callLast() {
 func (g *gossip) announce() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	for _, p := range g.peers {
+		p.hurried = true
+	}
 	g.wakePeers()
 }
 

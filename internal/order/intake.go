@@ -93,7 +93,18 @@ func (g *gossip) admitProposal(p *peer, f frame) (news bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if news, err = g.takeProposal(p, f, proposal); !news || err != nil {
+		return news, err
+	}
+	g.relayFirst()
+	g.intake.Lock()
+	defer g.intake.Unlock()
+	return true, g.rebuild(at)
+}
 
+// takeProposal gives consensus a checked proposal, if it is the first of its round.
+func (g *gossip) takeProposal(p *peer, f frame, proposal *types.Proposal) (news bool, err error) {
+	at := f.at()
 	g.intake.Lock()
 	defer g.intake.Unlock()
 	fresh, err := g.note(p, f)
@@ -104,8 +115,7 @@ func (g *gossip) admitProposal(p *peer, f frame) (news bool, err error) {
 	case nil:
 		return false, nil
 	case proposal:
-		err := g.consensus.SetProposal(new(*proposal), fromPeer) // a copy, since consensus writes to it
-		return true, errors.Join(err, g.rebuild(at))
+		return true, g.consensus.SetProposal(new(*proposal), fromPeer) // a copy, since consensus writes to it
 	default:
 		r, done := g.chain.at(at.height), g.chain.recoveries()
 		if !done.void(at.height, first.Timestamp) && !done.void(at.height, proposal.Timestamp) {

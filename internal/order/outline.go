@@ -73,7 +73,6 @@ func (g *gossip) admitOutline(p *peer, f frame) (news bool, err error) {
 	if !news {
 		return false, err
 	}
-	g.relayFirst()
 	g.intake.Lock()
 	defer g.intake.Unlock()
 	return true, g.rebuild(f.at())

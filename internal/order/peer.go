@@ -27,6 +27,7 @@ type peer struct {
 	pleas    []waiting // what it has lately demanded in its own name, and for which height
 	served   chan struct{}
 	relays   []chan<- struct{} // each is told once what is now due has been written
+	hurried  bool              // it may be waiting to hear that this node's round has begun
 	distance
 }
 
@@ -86,13 +87,22 @@ func (g *gossip) speak(p *peer) {
 	beat := time.NewTicker(heartbeat)
 	defer beat.Stop()
 	var said frame
+	var next packet
 	for {
-		relays := g.takeRelays(p)
+		relays, hurried := g.takeHaste(p)
 		frames, wanted := g.outgoing(p)
-		if status := statusFrame(g.progress.get()); !bytes.Equal(status, said) {
-			frames, said = append(frames, status), status
+		for _, f := range frames {
+			next.add(f, g.patienceOf(f))
 		}
-		if len(frames) > 0 {
+		if status := statusFrame(g.progress.get()); !bytes.Equal(status, said) {
+			patience := time.Duration(0)
+			if said != nil && said.at() == status.at() && !hurried {
+				patience = heartbeat // Its round has begun, as the peer will have foreseen.
+			}
+			next.add(status, patience)
+			said = status
+		}
+		if frames := next.takeIfDue(); len(frames) > 0 {
 			if p.link.Write(append(frames, g.ping(p)...)...) != nil {
 				return
 			}
@@ -108,6 +118,7 @@ func (g *gossip) speak(p *peer) {
 		case <-p.link.Done():
 			return
 		case <-p.wake:
+		case <-next.alarm():
 		case <-beat.C:
 			said = nil
 		}
@@ -139,11 +150,11 @@ func (g *gossip) relayFirst() {
 	}
 }
 
-func (g *gossip) takeRelays(p *peer) (relays []chan<- struct{}) {
+func (g *gossip) takeHaste(p *peer) (relays []chan<- struct{}, hurried bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	relays, p.relays = p.relays, nil
-	return relays
+	relays, hurried, p.relays, p.hurried = p.relays, p.hurried, nil, false
+	return relays, hurried
 }
 
 // outgoing returns the frames due to a peer, and the height, if any, from which
