@@ -16,7 +16,7 @@
 //	entries            pool.go courier.go demand.go
 //	peers              roster.go scout.go distance.go route.go frame.go, and package mesh
 //	faulty peers       conduct.go evidence.go
-//	votes and blocks   gossip.go peer.go intake.go majority.go catchup.go decided.go
+//	votes and blocks   gossip.go peer.go packet.go intake.go majority.go catchup.go decided.go
 //	votes in groups    votes.go teller.go sieve.go checked.go convoy.go votebytes.go
 //	blocks in stripes  stripes.go
 //	blocks sent ahead  stream.go draft.go outline.go
