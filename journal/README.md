@@ -57,6 +57,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 |---|---|
 | [cheaper-log](cheaper-log.md) | Check votes in groups, stripe a block over its proposer's peers, and write it once. |
 | [short-blocks](short-blocks.md) | Wait only for the quicker validators, send votes by way of the proposer, and cross between regions once. |
+| [fixed-cost](fixed-cost.md) | Stop polling every member for reads, count most votes past the queue, and use several tellers. |
 | [ordering](ordering.md) | Take entries straight to the next proposers instead of flooding them. Keep CometBFT's consensus, and replace the rest of its node. |
 | [stock-or-ours](stock-or-ours.md) | A stock CometBFT node won the trial at 400 validators, replaced ours, and was removed again. |
 | [recovery](recovery.md) | A mark beside the keys keeps old disks from reviving the log. Operators restart it together, from one disk if need be. |
