@@ -26,15 +26,18 @@ const (
 )
 
 func (b backend) SyncAsOf(ctx context.Context, moment time.Time) error {
-	called := time.Now()
+	members, since := b.Epoch().Size(), time.Now()
+	if members > mostPolled { // Most readers came seconds ago, and one poll can serve them all for that long.
+		since = moment.Add(time.Nanosecond)
+	}
 	frontier, isKnown := uint64(0), false
-	return b.level.await(ctx, moment, b.Epoch().Size(), b.outbox.Fence, func(gap time.Duration) bool {
+	return b.level.await(ctx, moment, members, b.outbox.Fence, func(gap time.Duration) bool {
 		// Peers that stand below the blocks that this node began with may have given those up.
-		if height, ok := b.log.Frontier(called, gap); ok && height+1 >= b.hadBlocks && (!isKnown || height < frontier) { // A liar may have been the first to answer.
+		if height, ok := b.log.Frontier(since, gap); ok && height+1 >= b.hadBlocks && (!isKnown || height < frontier) { // A liar may have been the first to answer.
 			frontier, isKnown = height, true
 		}
 		if isKnown && b.replica.Height() >= frontier && !b.isGivenUp() {
-			b.level.advance(called)
+			b.level.advance(since)
 			return true
 		}
 		return false
