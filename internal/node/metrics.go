@@ -31,9 +31,9 @@ type metrics struct {
 	questionTokens                                     prometheus.Histogram
 	checkpointBytes                                    prometheus.Gauge
 
-	syncSeconds, storeSeconds, intervalSeconds, blockBytes    prometheus.Histogram
-	gatherSeconds                                             prometheus.Histogram
-	failedRounds, lateTellers, bans, doubleSignatures, scrubs prometheus.Counter
+	syncSeconds, storeSeconds, intervalSeconds, blockBytes                    prometheus.Histogram
+	gatherSeconds                                                             prometheus.Histogram
+	failedRounds, lateTellers, streamedBlocks, bans, doubleSignatures, scrubs prometheus.Counter
 
 	laps                                                            laps
 	proposalSeconds, partsSeconds, prevoteSeconds, precommitSeconds prometheus.Histogram
@@ -158,6 +158,7 @@ func newMetrics(n *node) *metrics {
 		previewSeconds:   seconds("block_preview_seconds", "Time to check the signatures and read the votes in a proposed block.", 0.001),
 		responseSeconds:  seconds("block_response_seconds", "Time from a block's decision to having its duties and its root.", 0.001),
 		failedRounds:     counter("failed_rounds_total", "Rounds of consensus that this node left without a block."),
+		streamedBlocks:   counter("streamed_blocks_total", "Blocks whose bytes reached this node ahead of their proposals."),
 		lateTellers:      counter("late_tellers_total", "Times that this node flooded votes, since the proposer had not collected them in time."),
 		bans:             counter("peer_bans_total", "Times that this node has banned a peer for sending junk."),
 		doubleSignatures: counter("double_signatures_total", "Validators that this node has seen sign twice at one step of the log."),
@@ -208,6 +209,9 @@ func (m *metrics) Wrote(took time.Duration, toSign bool) {
 
 // RoundFailed implements [order.Watcher].
 func (m *metrics) RoundFailed() { m.failedRounds.Inc() }
+
+// Rebuilt implements [order.Watcher].
+func (m *metrics) Rebuilt() { m.streamedBlocks.Inc() }
 
 // TellerLate implements [order.Watcher].
 func (m *metrics) TellerLate() { m.lateTellers.Inc() }

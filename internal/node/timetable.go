@@ -24,7 +24,7 @@ func (n *node) gather(ctx context.Context, height uint64) {
 	}
 	began := time.Now()
 	if !n.workload.IsHeavy() {
-		n.replica.AwaitResponses(ctx, height-1, n.home.Settings.Self)
+		n.log.AwaitTurnout(ctx, func() order.Turnout { return n.replica.Turnout(height-1, n.home.Settings.Self) })
 	}
 	n.metrics.gatherSeconds.Observe(time.Since(began).Seconds())
 	n.outbox.Bring(n.replica.Forerunner.Take())

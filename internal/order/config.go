@@ -135,6 +135,8 @@ type Watcher interface {
 	RoundFailed()
 	// TellerLate reports that this node flooded votes, since their step did not end in time.
 	TellerLate()
+	// Rebuilt reports a block that this node put together from its proposer's stream. It may be called concurrently.
+	Rebuilt()
 	// Decided reports a block, and how long it came after the last.
 	Decided(b Block, after time.Duration)
 	// Banned reports a member that sent junk. It may be called concurrently.
@@ -146,6 +148,7 @@ type unwatched struct{}
 func (unwatched) Wrote(time.Duration, bool)    {}
 func (unwatched) RoundFailed()                 {}
 func (unwatched) TellerLate()                  {}
+func (unwatched) Rebuilt()                     {}
 func (unwatched) Decided(Block, time.Duration) {}
 func (unwatched) Banned(int)                   {}
 

@@ -93,7 +93,15 @@ func (g *gossip) admitProposal(p *peer, f frame) (news bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	if news, err = g.takeProposal(p, f, proposal); !news || err != nil {
+		return news, err
+	}
+	return true, g.rebuild(at)
+}
 
+// takeProposal hands consensus a round's first proposal, and reports a second.
+func (g *gossip) takeProposal(p *peer, f frame, proposal *types.Proposal) (news bool, err error) {
+	at := f.at()
 	g.intake.Lock()
 	defer g.intake.Unlock()
 	fresh, err := g.note(p, f)
@@ -104,8 +112,7 @@ func (g *gossip) admitProposal(p *peer, f frame) (news bool, err error) {
 	case nil:
 		return false, nil
 	case proposal:
-		err := g.consensus.SetProposal(new(*proposal), fromPeer) // a copy, since consensus writes to it
-		return true, errors.Join(err, g.rebuild(at))
+		return true, g.consensus.SetProposal(new(*proposal), fromPeer) // a copy, since consensus writes to it
 	default:
 		r, done := g.chain.at(at.height), g.chain.recoveries()
 		if !done.void(at.height, first.Timestamp) && !done.void(at.height, proposal.Timestamp) {

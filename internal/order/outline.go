@@ -3,6 +3,7 @@ package order
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/cometbft/cometbft/types"
 )
@@ -73,14 +74,12 @@ func (g *gossip) admitOutline(p *peer, f frame) (news bool, err error) {
 	if !news {
 		return false, err
 	}
-	g.intake.Lock()
-	defer g.intake.Unlock()
 	return true, g.rebuild(f.at())
 }
 
 // keepOutline wakes no peer unless the proposal is here. That comes just behind, and the two then share a packet. The caller holds mu.
 func (g *gossip) keepOutline(s *stream, f frame) {
-	s.outline = outline(f)
+	s.outline, s.outlined = outline(f), time.Now()
 	if it := g.makePlace(s.height, g.idOf(f)); it != nil {
 		it.frame = f
 	}
@@ -89,10 +88,16 @@ func (g *gossip) keepOutline(s *stream, f frame) {
 	}
 }
 
-// rebuild gives consensus a round's block, once its proposal, its outline and its chunks are all here. The caller holds intake.
+// rebuild gives consensus a round's block, once its proposal, its outline and its chunks are all here.
 func (g *gossip) rebuild(at position) error {
 	block, o, chunks := g.ingredients(at)
-	if block == nil || block.parts.IsComplete() {
+	if block == nil {
+		return nil
+	}
+	g.relayFirst()
+	g.intake.Lock()
+	defer g.intake.Unlock()
+	if block.parts.IsComplete() {
 		return nil
 	}
 	raw := o.expand(chunks)
@@ -108,7 +113,12 @@ func (g *gossip) rebuild(at position) error {
 	err := g.handOver(at, parts, raw)
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if s := g.streams.at(at.height); s != nil && time.Since(s.outlined) > g.pause()/2 {
+		g.spreadAt(at).late = true
+		g.wakePeers()
+	}
 	g.holdWhole(at, partsOf(parts))
+	g.cfg.Watch.Rebuilt()
 	return err
 }
 
@@ -117,7 +127,7 @@ func (g *gossip) ingredients(at position) (_ *proposed, _ outline, chunks [][]by
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	s := g.streams.at(at.height)
-	if at != g.at || at.round != 0 || g.open.blocks[0] == nil || s == nil || s.outline == nil || s.tried || !s.has(frame(s.outline).number()) {
+	if at != g.at || at.round != 0 || g.open.blocks[0] == nil || s == nil || s.outline == nil || s.tried || !s.missingLanes().empty() {
 		return nil, nil, nil
 	}
 	s.tried = true

@@ -177,7 +177,8 @@ func (g *gossip) outgoing(p *peer) (frames [][]byte, wanted int64) {
 		}
 		p.cursor = len(s.items)
 	}
-	frames, p.requests = slices.Concat(frames, voteFrames(votes), p.requests, spread.untold(p), parts, g.streams.untold(p)), nil
+	sending := len(frames)+len(votes) > 0 || p.at.height < g.at.height // The latter is told of the new height.
+	frames, p.requests = slices.Concat(frames, voteFrames(votes), p.requests, spread.untold(p, sending), parts, g.untoldOfStreams(p)), nil
 	wanted, p.wanted = p.wanted, 0
 	return frames, wanted
 }

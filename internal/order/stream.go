@@ -4,8 +4,9 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
-	"slices"
 	"time"
+
+	cstypes "github.com/cometbft/cometbft/consensus/types"
 )
 
 // Most of a block's bytes reach its proposer before it can be made, while the last block is voted on and applied.
@@ -17,7 +18,8 @@ import (
 // lane at the first peer that offers it, and then offers it to the rest. After that each chunk crosses a link unasked.
 //
 // A stream is trusted with nothing but time. It binds its proposer to nothing, no sender takes it for a receipt, and
-// consensus sees only a block whose parts have the hash in the proposal. A node that cannot rebuild that block pulls its parts.
+// consensus sees only a block whose parts have the hash in the proposal. A node whose chunks stop coming
+// joins their lanes again at a peer that has the block. If it still cannot rebuild that, it pulls the parts.
 
 const (
 	// There is a lane for each of a proposer's peers. Three took half the offers, but a tenth longer on narrow uplinks.
@@ -31,12 +33,14 @@ const (
 
 // A stream is what a node holds of one height's. The gossip's mutex guards it.
 type stream struct {
-	height  int64
-	offers  [lanes]frame // of the lanes that this node has joined
-	chunks  [maxChunks]frame
-	taps    map[*peer]*tap
-	outline outline // nil until it has come
-	tried   bool    // whether the block has been rebuilt, or has proved to be another
+	height   int64
+	offers   [lanes]frame // of the lanes that this node has joined
+	chunks   [maxChunks]frame
+	taps     map[*peer]*tap
+	outline  outline // nil until it has come
+	outlined time.Time
+	rejoined bool // whether it has sought its missing chunks elsewhere
+	tried    bool // whether the block has been rebuilt, or has proved to be another
 }
 
 // A tap is a stream's dealings with one peer.
@@ -75,10 +79,23 @@ func (s *stream) with(p *peer) *tap {
 	return s.taps[p]
 }
 
-// untold returns the offers and the chunks that are due to a peer.
-func (ss *streams) untold(p *peer) (frames [][]byte) {
-	for _, s := range ss {
-		if s == nil || s.height != p.at.height && s.height-1 != p.at.height {
+// passable returns how many of a stream's chunks may be passed on yet. Those for the next height wait until this one's block is here, and
+// then only as many go as an honest proposer sends. So a liar cannot fill the links with junk to make the proposer before it lose its turn.
+func (s *stream) passable(now moment) int {
+	switch {
+	case s.height <= now.height:
+		return maxChunks
+	case s.height == now.height+1 && now.step >= cstypes.RoundStepPrevote:
+		return earlyBytes / chunkBytes
+	}
+	return 0
+}
+
+// untoldOfStreams returns the offers and the chunks that are due to a peer. The caller holds mu.
+func (g *gossip) untoldOfStreams(p *peer) (frames [][]byte) {
+	now := g.progress.get()
+	for _, s := range g.streams {
+		if s == nil || s.height != p.at.height && s.height-1 != p.at.height || s.passable(now) == 0 {
 			continue
 		}
 		t := s.with(p)
@@ -87,7 +104,7 @@ func (ss *streams) untold(p *peer) (frames [][]byte) {
 				frames, t.told = append(frames, offer), t.told.with(onePart(uint32(lane)))
 			}
 		}
-		for number, chunk := range s.chunks {
+		for number, chunk := range s.chunks[:s.passable(now)] {
 			if chunk != nil && !t.sent[number] && t.joined.has(laneOf(number)) {
 				frames, t.sent[number] = append(frames, chunk), true
 			}
@@ -160,6 +177,19 @@ func (g *gossip) join(s *stream, p *peer, offer frame) {
 	g.wakePeers()
 }
 
+// rejoin asks a peer for the lanes that have stalled, which costs far less than the block's parts would.
+// It reports false if that cannot help, or has been tried. The caller holds mu.
+func (g *gossip) rejoin(p *peer) bool {
+	s := g.streams.at(g.at.height)
+	if g.at.round != 0 || s == nil || s.outline == nil || s.tried || s.rejoined {
+		return false
+	}
+	stalled := s.missingLanes()
+	s.rejoined = true
+	p.request(newFrame(kindJoin, g.at, stalled[:]))
+	return true
+}
+
 func (g *gossip) onJoin(p *peer, f frame) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -170,16 +200,10 @@ func (g *gossip) onJoin(p *peer, f frame) {
 }
 
 func (g *gossip) admitChunk(f frame) (news bool, err error) {
-	outlined := false
-	news, err = g.admitSigned(f, maxChunks, func(s *stream) bool { return s.chunks[f.number()] == nil }, func(s *stream) {
-		g.keepChunk(s, f)
-		outlined = s.outline != nil
-	})
-	if !outlined {
-		return news, err
+	news, err = g.admitSigned(f, maxChunks, func(s *stream) bool { return s.chunks[f.number()] == nil }, func(s *stream) { g.keepChunk(s, f) })
+	if !news {
+		return false, err
 	}
-	g.intake.Lock()
-	defer g.intake.Unlock()
 	return true, g.rebuild(f.at())
 }
 
@@ -199,7 +223,12 @@ func (g *gossip) isStreaming(at position) bool {
 	return at.round == 0 && s != nil && s.outline != nil && !s.tried && time.Since(g.spreadAt(at).stirred) < g.pause()/2
 }
 
-// has reports whether so many of the first chunks are all here.
-func (s *stream) has(chunks int) bool {
-	return !slices.ContainsFunc(s.chunks[:chunks], func(f frame) bool { return f == nil })
+// missingLanes returns those of the chunks that the outline needs, and that are not here.
+func (s *stream) missingLanes() (missing stripe) {
+	for number, chunk := range s.chunks[:frame(s.outline).number()] {
+		if chunk == nil {
+			missing = missing.with(onePart(laneOf(number)))
+		}
+	}
+	return missing
 }

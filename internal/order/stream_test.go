@@ -15,6 +15,7 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"github.com/tallyhall/tallyhall/internal/lab/virtual"
+	"github.com/tallyhall/tallyhall/internal/order/mesh"
 )
 
 // A streamer plays the first proposer, and streams a block of several chunks to its victim.
@@ -143,6 +144,26 @@ func TestANodeThatCannotRebuildABlockPullsItsParts(t *testing.T) {
 	}
 }
 
+func TestAStalledLaneIsJoinedAgainAtAPeerThatHasTheBlock(t *testing.T) {
+	virtual.Parallel(t, func(t *testing.T) {
+		s := newStreamer(t)
+		withholder, honest, waiting := s.peers[0], s.peers[1], s.peers[2]
+		s.send(withholder, kindChunk, 0, s.chunks[0])
+		s.send(withholder, kindChunk, 2, s.chunks[2])
+		s.propose(withholder)
+		s.from(honest, kindWhole, nil)
+		s.kindsSent(waiting)
+		var sent map[kind]stripe
+		s.await("a request", func() bool { sent = sentTo(s.victim, honest); return len(sent) > 0 })
+		if len(sent) != 1 || sent[kindJoin] != onePart(1) {
+			t.Errorf("it asks for %08b", sent)
+		}
+		if s.send(honest, kindChunk, 1, s.chunks[1]); !s.hasBlock() || s.kindsSent(waiting)[kindWhole] != 1 {
+			t.Error("it lacks the block, or does not say that it has it")
+		}
+	})
+}
+
 func TestARebuiltBlockIsServedInPartsOnlyToAPeerThatAsks(t *testing.T) {
 	virtual.Parallel(t, func(t *testing.T) {
 		s := newStreamer(t)
@@ -207,6 +228,33 @@ func TestLyingProposersCanMakeANodeHoldOnlyTwoStreams(t *testing.T) {
 	})
 }
 
+// Otherwise the next proposer could fill every link with junk, and make an honest proposer's round time out.
+func TestTheNextHeightsStreamWaitsUntilThisHeightsBlockIsHere(t *testing.T) {
+	virtual.Parallel(t, func(t *testing.T) {
+		s := newStreamer(t)
+		parent, child, next, all := s.peers[0], s.peers[1], position{height: 2}, firstParts(lanes)
+		for number := range maxChunks {
+			_, err := s.victim.gossip.receive(parent, streamFrame(s.victim.chain.latest(), s.member(1).Key, kindChunk, next.height, number, nil))
+			s.must(err)
+		}
+		s.victim.gossip.onJoin(child, newFrame(kindJoin, next, all[:]))
+		if sent := s.kindsSent(child)[kindChunk]; sent > 0 {
+			t.Errorf("with no block it passes on %d chunks", sent)
+		}
+		s.must(s.show(position{height: 1}, -1, s.id.Hash, appendParts(nil, s.parts)))
+		s.hasBlock()
+		early := s.kindsSent(child)[kindChunk]
+		if early*chunkBytes != earlyBytes {
+			t.Errorf("during the votes it passes on %d chunks", early)
+		}
+		s.hear(0, precommit, s.id, turnL, turnB, turnC)
+		time.Sleep(time.Second)
+		if rest := s.kindsSent(child)[kindChunk]; early+rest != maxChunks {
+			t.Errorf("after them it passes on %d more", rest)
+		}
+	})
+}
+
 func TestAnOutlineStandsForNoMoreThanItsChunksOrABlock(t *testing.T) {
 	full := bytes.Repeat([]byte("a"), chunkBytes)
 	expand := func(contents []byte) []byte {
@@ -258,12 +306,12 @@ func newBusyNetwork(t *testing.T, adjust func(*Config)) *busyNetwork {
 	return n
 }
 
-// streamed reports whether a node rebuilt its last block, and has had no use for the parts.
+// streamed reports whether a node rebuilt its last block in good time, and has had no use for the parts.
 func streamed(node *Comet) bool {
 	g := node.gossip
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.previous.spreads[0].unshelved != nil
+	return g.previous.spreads[0].unshelved != nil && !g.previous.spreads[0].late
 }
 
 func TestLargeBlocksTravelAsStreamsAndACensorStillCostsAnEntryOneTurn(t *testing.T) {
@@ -290,6 +338,69 @@ func TestLargeBlocksTravelAsStreamsAndACensorStillCostsAnEntryOneTurn(t *testing
 			}
 		}
 		n.agree(n.all()...)
+	})
+}
+
+// squat has a member offer every lane to all the others as soon as it hears of it, and send them no chunk.
+func (c *cluster) squat(t *testing.T, member int) {
+	m := answerRollCalls(t, c.configs[member])
+	var members []mesh.Member
+	for number, other := range c.configs[member].Members {
+		members = append(members, mesh.Member{Number: number, Key: other.Key, Addr: other.Addr})
+	}
+	m.SetMembers(members)
+	var links []*mesh.Link
+	for other, node := range c.nodes {
+		if node != nil {
+			link, err := m.Dial(c.t.Context(), other, node.cfg.Service("gossip"))
+			if err != nil {
+				c.t.Fatal(err)
+			}
+			links = append(links, link)
+		}
+	}
+	for _, link := range links {
+		go func() {
+			for {
+				data, err := link.Read(maxDecidedBytes, 0)
+				if err != nil {
+					return
+				}
+				for _, to := range links {
+					if k := frame(data).kind(); k == kindLane || k == kindStatus && to == link {
+						_ = to.Write(data) // Its reader tells.
+					}
+				}
+			}
+		}()
+	}
+}
+
+func TestRelaysThatTakeEveryLaneAndSendNothingFailNoRound(t *testing.T) {
+	virtual.Parallel(t, func(t *testing.T) {
+		n := newBusyNetwork(t, func(*Config) {})
+		liars := n.roster.turns[:3]
+		if slices.Contains(liars, 0) {
+			liars = n.roster.turns[3:6]
+		}
+		n.stop(liars...)
+		for _, liar := range liars {
+			n.squat(t, liar)
+		}
+		heldUp, first := 0, n.nodes[0].Head()+2
+		for height := first; height < first+20; height++ {
+			due := n.roster.proposer(int64(height - 1))
+			if b := n.block(0, height); b.Proposer != due && !slices.Contains(liars, due) {
+				t.Errorf("member %d lost its turn at block %d", due, height)
+			}
+			if slices.ContainsFunc(n.nodes, func(node *Comet) bool { return node != nil && !slices.Contains(liars, due) && !streamed(node) }) {
+				heldUp++
+			}
+		}
+		if heldUp == 0 {
+			t.Error("the liars kept no chunk from anybody")
+		}
+		n.agree(slices.DeleteFunc(n.all(), func(i int) bool { return slices.Contains(liars, i) })...)
 	})
 }
 

@@ -79,6 +79,7 @@ type spread struct {
 	trades   map[*peer]*trade
 	// unshelved are the parts of a block that came as a stream. They are offered only once some peer has asked.
 	unshelved []*types.Part
+	late      bool // that stream was, so the peers may be waiting too
 }
 
 // A trade is a spread's dealings with one peer.
@@ -101,8 +102,9 @@ func (s *spread) with(p *peer) *trade {
 }
 
 // untold returns what a peer should now hear of this node's parts.
-func (s *spread) untold(p *peer) (frames [][]byte) {
-	if s.supplied.empty() && s.unshelved == nil {
+// That it has rebuilt the block in good time is seldom of use, and so is told only along with something else.
+func (s *spread) untold(p *peer, sending bool) (frames [][]byte) {
+	if s.supplied.empty() && (s.unshelved == nil || !sending && !s.late) {
 		return nil
 	}
 	t := s.with(p)
@@ -133,14 +135,13 @@ func (g *gossip) shelfAt(height int64) *shelf {
 	return nil
 }
 
-// holdWhole takes a block that came as a stream, and tells the peers that they may ask for it. The caller holds mu.
+// holdWhole takes a block that came as a stream. The caller holds mu.
 func (g *gossip) holdWhole(at position, parts []*types.Part) {
 	s, all := g.spreadAt(at), firstParts(uint32(len(parts)))
 	s.all, s.had, s.unshelved = all, all, parts
 	if !s.supplied.empty() { // It has promised some already.
 		g.shelveWhole(at)
 	}
-	g.wakePeers()
 }
 
 // shelveWhole offers the parts of such a block after all. The caller holds mu.
@@ -298,8 +299,13 @@ func (g *gossip) pullIfStalled() {
 		return
 	}
 	able := slices.DeleteFunc(slices.Clone(g.peers), func(p *peer) bool { return !s.with(p).whole || s.with(p).askedForRest })
-	if len(able) > 0 {
-		g.pullRest(able[rand.N(len(able))])
+	if len(able) == 0 {
+		return
+	}
+	if p := able[rand.N(len(able))]; g.rejoin(p) {
+		s.stirred = time.Now()
+	} else {
+		g.pullRest(p)
 	}
 }
 

@@ -18,10 +18,17 @@ func TestAClosedLoopMakesBlocksGrowWithWhatTheirBytesCost(t *testing.T) {
 		}
 		return *r.LoopGain, *r.StepSeconds
 	}
-	freeGain, freeStep := run("spread=0,apply=0,work=0")
-	realGain, realStep := run("real")
+	freeGain, freeStep := run("rules4,spread=0,apply=0,work=0")
+	realGain, realStep := run("rules4")
 	if freeGain > 0.3 || realGain < 0.5 || realStep < 1.5*freeStep {
 		t.Errorf("with free bytes the gain is %.2f and the step %.2f s; with real costs they are %.2f and %.2f s", freeGain, freeStep, realGain, realStep)
+	}
+	if _, step := run("rules4,early=1,rest=0"); step > 0.9*realStep {
+		t.Errorf("with bytes streamed ahead the step is %.2f s, against %.2f s", step, realStep)
+	}
+	_, waiting := run("rules4,apply=300ms")
+	if _, step := run("rules4,apply=300ms,fuse=true"); step > 0.9*waiting {
+		t.Errorf("with heavy halls the step is %.2f s if proposers stop waiting, and %.2f s if not", step, waiting)
 	}
 }
 
@@ -29,7 +36,7 @@ func TestALoopTakesOnlyCostsThatItKnows(t *testing.T) {
 	if l := must(ParseLoop("far=240ms,lobby=false")); l.Far != 240*time.Millisecond || l.Lobby || l.Spread != must(ParseLoop("real")).Spread {
 		t.Errorf("got %+v", l)
 	}
-	for _, bad := range []string{"fast", "far=-1s", "cap=0", "backlog=NaN", "far=soon"} {
+	for _, bad := range []string{"fast", "far=-1s", "cap=0", "early=-1", "backlog=NaN", "far=soon"} {
 		if _, err := ParseLoop(bad); err == nil {
 			t.Errorf("%q was taken", bad)
 		}

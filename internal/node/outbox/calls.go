@@ -13,7 +13,7 @@ import (
 func (o *Outbox) TooLate() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.callBy, o.answered = time.Now().Add(blockPatience), false
+	o.callBy, o.answered, o.mayLead = time.Now().Add(blockPatience), false, false
 }
 
 // FirstCall says that the block at height is being voted on. What is ready leaves now, unless a response to the one before is yet to join it.
@@ -24,12 +24,12 @@ func (o *Outbox) FirstCall(height uint64) {
 }
 
 // LastCall says that those votes are ending. If nothing has left since the block was made, what is ready waits no longer.
-// Nor does it if there is much of it: the next proposer can spread that while this block is applied.
+// From now on one batch may also lead the response, so that the next proposer can spread it while this block is applied.
 func (o *Outbox) LastCall() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.heldUntil = time.Time{}
-	if o.isWorthABatch() {
+	if o.mayLead = true; o.isWorthABatch() {
 		o.sendBy(time.Now())
 	}
 	o.call(true)

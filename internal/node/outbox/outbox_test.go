@@ -385,18 +385,30 @@ func TestMuchThatIsReadyLeavesAheadOfTheResponse(t *testing.T) {
 		d.Say(share(d.height))
 		response := d.sent(linger, 1)
 		d.TooLate()
-		for hearing := range record.HearingID(50) {
-			d.Say(commit(hearing))
+		sayMuch := func() {
+			var much record.Records
+			for hearing := range record.HearingID(50) {
+				much.Add(commit(hearing))
+			}
+			d.Say(much)
 		}
+		sayMuch()
 		d.FirstCall(d.height + 1)
 		d.sent(linger, 0)
 		d.LastCall()
 		if batch := d.sent(0, 1)[0].Batch; len(batch.Commits) != 50 {
 			t.Errorf("the batch has %d commitments", len(batch.Commits))
 		}
+		sayMuch()
+		d.sent(linger, 0) // One batch may lead, and no more.
 		d.block(response...)
 		d.Say(share(d.height))
 		d.sent(linger, 1)
+
+		d.TooLate()
+		d.LastCall()
+		sayMuch() // while the block is applied
+		d.sent(0, 1)
 	})
 }
 

@@ -1,14 +1,12 @@
 package replica
 
 import (
-	"context"
 	"fmt"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -70,20 +68,10 @@ func TestAProposerWaitsOnlyForThoseWhoWereKeepingUp(t *testing.T) {
 	s.block(s.carry(s.ask("k")))
 	s.block(s.shares()[:3]...)
 	height, answers := s.Now().Height, s.shares()
-	waited := func() (took time.Duration) {
-		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-			defer cancel()
-			began := time.Now()
-			s.AwaitResponses(ctx, height, 0)
-			took = time.Since(began)
-		})
-		return took
-	}
-	if s.must(s.Check(answers[1])); waited() < time.Second {
+	if s.must(s.Check(answers[1])); s.Turnout(height, 0) != order.TooFew {
 		t.Error("it did not wait for validator 2")
 	}
-	if s.must(s.Check(answers[2])); waited() > 0 {
+	if s.must(s.Check(answers[2])); s.Turnout(height, 0) != order.NearlyAll {
 		t.Error("it waited for validator 3, or for itself")
 	}
 }

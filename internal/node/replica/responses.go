@@ -1,10 +1,9 @@
 package replica
 
 import (
-	"context"
 	"sync"
-	"time"
 
+	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -46,9 +45,8 @@ func (r *responses) noneNeeded(height uint64) {
 	r.needless = height
 }
 
-// enough reports whether most of those expected have responded to a block, and at least so many. Waiting
-// for the slower machines too would make blocks grow far faster with the load.
-func (r *responses) enough(height uint64, self record.Validator, least int) bool {
+// turnout says how many of those expected have responded to a block. Fewer than least are too few, unless they are all.
+func (r *responses) turnout(height uint64, self record.Validator, least int) order.Turnout {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	missing := 0
@@ -57,17 +55,16 @@ func (r *responses) enough(height uint64, self record.Validator, least int) bool
 			missing++
 		}
 	}
-	if r.needless >= height || missing == 0 {
-		return true
+	switch {
+	case r.needless >= height || missing == 0:
+		return order.NearlyAll
+	case len(r.expected)-missing < least:
+		return order.TooFew
 	}
-	return len(r.expected)-missing >= max(least, len(r.expected)*3/5)
+	return order.TurnoutOf(len(r.expected)-missing, len(r.expected))
 }
 
-// AwaitResponses returns once most responses to the block at height have passed [Inspector.Check],
-// or ctx ends. Its own are not counted, since they never do.
-func (in *Inspector) AwaitResponses(ctx context.Context, height uint64, self record.Validator) {
-	sealing := seal.Threshold(in.ahead.Load().Size())
-	for ctx.Err() == nil && !in.responses.enough(height, self, sealing) {
-		time.Sleep(2 * time.Millisecond)
-	}
+// Turnout says how many responses to the block at height have passed [Inspector.Check]. Its own are not awaited, since they never do.
+func (in *Inspector) Turnout(height uint64, self record.Validator) order.Turnout {
+	return in.responses.turnout(height, self, seal.Threshold(in.ahead.Load().Size()))
 }

@@ -3,6 +3,7 @@ package replica
 import (
 	"testing"
 
+	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -11,14 +12,15 @@ func TestAProposerWaitsForMostResponsesAndASealsShares(t *testing.T) {
 	const validators, height = 100, 7
 	for name, c := range map[string]struct {
 		keepingUp, responded record.Validator
-		waits                bool
+		want                 order.Turnout
 	}{
-		"nobody has applied the block yet":   {100, 0, true},
-		"they are coming":                    {100, 59, true},
-		"the rest are slow":                  {100, 60, false},
-		"a third are down, and no seal yet":  {67, 50, true},
-		"a third are down, and it has one":   {67, 51, false},
-		"too few keep up, and all have come": {40, 40, false},
+		"nobody has applied the block yet":   {100, 0, order.TooFew},
+		"they are coming":                    {100, 59, order.TooFew},
+		"the rest are slow":                  {100, 60, order.Most},
+		"one in ten is slow":                 {100, 90, order.NearlyAll},
+		"a third are down, and no seal yet":  {67, 50, order.TooFew},
+		"a third are down, and it has one":   {67, 51, order.Most},
+		"too few keep up, and all have come": {40, 40, order.NearlyAll},
 	} {
 		r := responses{offered: map[record.Validator]uint64{}, expected: map[record.Validator]bool{}}
 		for v := range c.keepingUp {
@@ -27,8 +29,8 @@ func TestAProposerWaitsForMostResponsesAndASealsShares(t *testing.T) {
 		for v := range c.responded {
 			r.offered[v] = height
 		}
-		if r.enough(height, 0, seal.Threshold(validators)) == c.waits {
-			t.Errorf("%s: it waits: %t", name, !c.waits)
+		if got := r.turnout(height, 0, seal.Threshold(validators)); got != c.want {
+			t.Errorf("%s: the turnout is %d", name, got)
 		}
 	}
 }

@@ -22,6 +22,7 @@ type witness struct {
 
 func (*witness) Wrote(time.Duration, bool)          {}
 func (*witness) RoundFailed()                       {}
+func (*witness) Rebuilt()                           {}
 func (*witness) TellerLate()                        {}
 func (*witness) Decided(order.Block, time.Duration) {}
 

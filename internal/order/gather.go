@@ -1,6 +1,7 @@
 package order
 
 import (
+	"context"
 	"sync"
 	"time"
 )
@@ -9,7 +10,7 @@ import (
 // reader's work between every two blocks, and longer blocks bring more of that work. So waiting pays only while the reader is
 // mostly idle. The shares at which that changes were measured in journal/spreading-ahead.md.
 const (
-	heavyShare, lightShare = 0.4, 0.3
+	heavyShare, lightShare = 1.0 / 3, 1.0 / 4
 	// workloadMemory is about how far back the share is reckoned.
 	workloadMemory = 4 * time.Second
 )
@@ -41,4 +42,38 @@ func (w *Workload) IsHeavy() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.heavy
+}
+
+// A Turnout is how many have responded to the last block.
+type Turnout int
+
+// A proposer waits for Most for as long as it may, and for NearlyAll a little longer.
+const (
+	TooFew Turnout = iota
+	Most
+	NearlyAll
+)
+
+// TurnoutOf takes how many have responded, and how many were keeping up.
+func TurnoutOf(responded, expected int) Turnout {
+	switch {
+	case responded >= expected-expected/10:
+		return NearlyAll
+	case responded >= expected*3/5:
+		return Most
+	}
+	return TooFew
+}
+
+// AwaitTurnout is for [Config.Gather]. It returns once nearly all have responded, or a short grace after most have, or when ctx ends.
+//
+// Each moment of that grace delays everybody, but saves a whole block for those who respond in it. So it is a share of the time that
+// votes take, which is long enough for another region's responses. It does not grow with the reader's work, and so adds nothing to the runaway.
+func (c *Comet) AwaitTurnout(ctx context.Context, turnout func() Turnout) {
+	const interval, votesPerGrace = 2 * time.Millisecond, 3
+	for turnout() < Most && sleep(ctx, interval) {
+	}
+	end := time.Now().Add(c.progress.get().voting / votesPerGrace)
+	for turnout() < NearlyAll && time.Now().Before(end) && sleep(ctx, interval) {
+	}
 }
