@@ -96,13 +96,10 @@ func (g *gossip) admitProposal(p *peer, f frame) (news bool, err error) {
 	if news, err = g.takeProposal(p, f, proposal); !news || err != nil {
 		return news, err
 	}
-	g.relayFirst()
-	g.intake.Lock()
-	defer g.intake.Unlock()
 	return true, g.rebuild(at)
 }
 
-// takeProposal gives consensus a checked proposal, if it is the first of its round.
+// takeProposal hands consensus a round's first proposal, and reports a second.
 func (g *gossip) takeProposal(p *peer, f frame, proposal *types.Proposal) (news bool, err error) {
 	at := f.at()
 	g.intake.Lock()
