@@ -41,8 +41,7 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	if a.round() == 0 {
 		a.notebook.opening = req.Height
 	}
-	// Rounds may be failing because a backlog makes blocks too slow to spread.
-	share, m := MaxBlockBytes>>min(a.round(), 4), a.openMotion()
+	share, m := backOff(MaxBlockBytes, a.round()), a.openMotion()
 	moving := m != nil && m.follows.first <= req.Height
 	if moving {
 		share -= len(m.tx)

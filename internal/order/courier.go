@@ -142,7 +142,11 @@ func (c *courier) run() {
 		c.gossip.demand()
 		// The share keeps a backlog on every node from drowning the proposer.
 		share := min(MaxEntryBytes, max(256<<10, 8*MaxBlockBytes/c.chain.at(at.height).size()))
-		offered = c.offer(now, append(c.pool.own(share), c.ownMotion()...), offered)
+		txs := c.pool.own(backOff(share, at.round))
+		if at.round >= stripedRounds { // Copies of a large entry may be what fills the uplinks. It can wait for the next height.
+			txs = slices.DeleteFunc(txs, func(w waiting) bool { return len(w.tx) > backOff(share, at.round) })
+		}
+		offered = c.offer(now, append(txs, c.ownMotion()...), offered)
 	}
 }
 

@@ -12,6 +12,13 @@ const (
 	keptOffer = 5 * time.Second
 )
 
+// backOff returns how much of some bytes may be sent in a round. Rounds may be failing because the links are full, and each
+// would fill them again with its offers and its block, faster than the timeouts grow. The first few mostly fail for dead proposers.
+func backOff(bytes int, round int32) int {
+	halvings := [...]int{0, 1, 2, 4, 6, 8}
+	return max(bytes>>halvings[min(int(round), len(halvings)-1)], largeOffer)
+}
+
 // transit holds the copies of large transactions that were lately sent. If each turn added one regardless,
 // a modest uplink would fill with copies. All would come too late, and so would this node's proposals.
 type transit map[txID][]passage

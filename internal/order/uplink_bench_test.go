@@ -132,7 +132,7 @@ type throttled struct {
 }
 
 func (t throttled) Read(p []byte) (int, error) {
-	n, err := t.from.Read(p[:min(len(p), packetBytes)])
+	n, err := t.from.Read(p[:min(len(p), packetBytes, t.limiter.Burst())])
 	t.sent.Add(int64(n))
 	time.Sleep(t.limiter.ReserveN(time.Now(), n).Delay())
 	return n, err

@@ -777,6 +777,8 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [PLOT1](PLOT1-an-upheld-no-forgets-its-corrections.md): a claim is paid once the corrections that upheld a "no" have gone
 - [POST1](POST1-one-stall-holds-up-loads.md): one short stall held up new policies for half a minute more
 - [POST2](POST2-distance-is-taken-for-congestion.md): over slow links, a modest load of writes got almost only 503
+- [POST4](POST4-bursts-on-slow-uplinks-halt-the-log.md): bursts on slow uplinks halted the log for good
+- [POST5](POST5-a-slow-uplink-is-not-heard.md): a validator whose uplink is too slow for a burst is not heard while that lasts
 - [READ1](READ1-stale-copy-is-believed.md): A copy that says it is stale is paid on
 - [READ2](READ2-hemisphere-letter-dropped.md): 86.5W is read as 86.5 east
 - [READ3](READ3-old-entry-hides-a-rolled-feed.md): One old entry makes a rolled feed prove silence
