@@ -64,8 +64,8 @@ func (g *gauge) note(now time.Time, j *job, worked bool) (recovered bool) {
 }
 
 // probe reports whether it is time for one. It does not wait for the last, which may hang.
-func (g *gauge) probe(now time.Time) bool {
-	due := g.inDoubt() && now.Sub(g.since) >= tick && now.Sub(g.probedAt) >= probeEvery
+func (g *gauge) probe(now time.Time, every time.Duration) bool {
+	due := g.inDoubt() && now.Sub(g.since) >= tick && now.Sub(g.probedAt) >= every
 	if due {
 		g.probedAt = now
 	}
@@ -119,7 +119,10 @@ func (j *Judge) probeRequests(widely bool) (requests []source.Request) {
 
 // checkModel takes any reply, even nonsense, as a sign of life. A rejection is none: a provider may reject everything.
 func (j *Judge) checkModel(c *Call, err error) {
-	j.refused = errors.Is(err, ErrBusy)
+	j.refused = errors.Is(err, ErrBusy) || errors.Is(err, ErrSlow)
+	if c.phase == probing {
+		j.probesOut--
+	}
 	worked := err == nil || errors.Is(err, ErrMalformed)
 	if j.model.note(j.now, &c.job, worked) {
 		j.resume()
@@ -142,12 +145,13 @@ func (j *Judge) probes() (fetches []*Fetch, calls []*Call) {
 		j.web = gauge{}
 	}
 	hasProbed := j.web.probedAt.After(j.web.since)
-	if j.web.probe(j.now) {
+	if j.web.probe(j.now, probeEvery) {
 		for _, request := range j.probeRequests(hasProbed) {
 			fetches = append(fetches, &Fetch{Request: request, job: probe, got: nothingYet})
 		}
 	}
-	if j.model.probe(j.now) {
+	if j.model.probe(j.now, probeEvery<<min(max(j.probesOut-1, 0), 5)) { // Those that are not answered may be what a slow server is working on.
+		j.probesOut++
 		calls = []*Call{{Judgment: contract.Judgment{Criteria: true, Rule: "It is a greeting.", Proposed: "Hello."}, job: probe}}
 	}
 	return fetches, calls

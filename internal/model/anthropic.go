@@ -13,10 +13,8 @@ type anthropic struct{}
 // The protocol needs a limit. Thinking counts toward it, and many models think unasked. Only what is used is billed.
 const anthropicMaxTokens = 16384
 
-// address forgives a base that ends in the version, as OpenAI's do.
-func (anthropic) address(base string) string {
-	return strings.TrimSuffix(strings.TrimSuffix(base, "/"), "/v1") + "/v1/messages"
-}
+// path forgives a base that ends in the version, as OpenAI's do.
+func (anthropic) path(base string) string { return strings.TrimSuffix(base, "/v1") + "/v1/messages" }
 
 func (anthropic) headers() http.Header { return http.Header{"Anthropic-Version": {"2026-10-21"}} }
 

@@ -8,19 +8,20 @@ import (
 
 const maxFrames = 256
 
-// oldLimit is the name that max_completion_tokens replaced. Some models refuse it.
-const oldLimit = "max_tokens"
-
 // A frame is the body of a request on either side of its material. It is the same for all calls about one template.
 type frame struct {
 	schema        json.RawMessage
-	hasOldLimit   bool
 	before, after []byte
 }
 
-func (p *provider) bodyOf(r Request) (*bytes.Buffer, error) {
+type frameKey struct {
+	instructions string
+	dialect      dialect
+}
+
+func (p *provider) bodyOf(r Request, in dialect) (*bytes.Buffer, error) {
 	const escapes = 128 // bytes, which most material stays within
-	f, err := p.frameOf(r)
+	f, err := p.frameOf(r, in)
 	if err != nil {
 		return nil, err
 	}
@@ -31,25 +32,23 @@ func (p *provider) bodyOf(r Request) (*bytes.Buffer, error) {
 	return body, err
 }
 
-func (p *provider) frameOf(r Request) (frame, error) {
-	f, isKnown := p.frames.Get(r.Instructions)
-	needsOldLimit := p.needsOldLimit.Load()
-	if isKnown && f.hasOldLimit == needsOldLimit && bytes.Equal(f.schema, r.Schema) {
+func (p *provider) frameOf(r Request, in dialect) (frame, error) {
+	key := frameKey{r.Instructions, in}
+	f, isKnown := p.frames.Get(key)
+	if isKnown && bytes.Equal(f.schema, r.Schema) {
 		return f, nil
 	}
 	r.Material = rand.Text() // which nothing else in the body can have
 	fields := p.protocol.encode(&p.cfg, r)
-	if needsOldLimit {
-		fields[oldLimit] = p.cfg.MaxTokens
-	}
+	in.apply(fields)
 	overlay(fields, p.cfg.Parameters)
 	var body bytes.Buffer
 	if err := writeJSON(&body, fields); err != nil {
 		return frame{}, err
 	}
-	f.schema, f.hasOldLimit = r.Schema, needsOldLimit
+	f.schema = r.Schema
 	f.before, f.after, _ = bytes.Cut(body.Bytes(), []byte(`"`+r.Material+`"`))
-	p.frames.Add(r.Instructions, f)
+	p.frames.Add(key, f)
 	return f, nil
 }
 

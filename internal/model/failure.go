@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -12,6 +13,7 @@ import (
 // Failures that a caller may treat differently from the rest. None comes with a text, so none can pass for a reading.
 var (
 	ErrBusy     = errors.New("the provider has no capacity")
+	ErrSlow     = errors.New("the provider took the call, but gave no reply")
 	ErrNoCredit = errors.New("the account's credit or spending limit is used up")
 	ErrCutOff   = errors.New("the reply was cut off")
 
@@ -24,12 +26,18 @@ var (
 var (
 	errNoReply       = errors.New("the response holds no reply")
 	errEmpty         = fmt.Errorf("%w: the model's reply is empty", ErrRejected)
+	errTooLarge      = fmt.Errorf("%w: it is too large", ErrRejected)
 	errSchemaSlipped = fmt.Errorf("%w: it could not hold this reply to the schema", ErrRejected)
 )
 
 // mayBeTheSchemas reports whether a request that failed so might succeed with no schema.
 func mayBeTheSchemas(err error) bool {
 	return errors.Is(err, ErrRejected) && !errors.Is(err, ErrRefused)
+}
+
+// isSignOfLife reports whether a call that ended so has reached a model. A rejection that names no cause may be of every call.
+func isSignOfLife(err error) bool {
+	return err == nil || slices.ContainsFunc([]error{ErrCutOff, ErrRefused, ErrPromptCut, errEmpty, errTooLarge, errSchemaSlipped}, func(known error) bool { return errors.Is(err, known) })
 }
 
 // ending returns nil only if the reason says that the model ended its reply by itself. Some servers give none.
@@ -39,10 +47,11 @@ func ending(reason string) error {
 		return nil
 	case "length", "max_tokens", "model_length", "model_context_window_exceeded":
 		return ErrCutOff
-	case "refusal", "content_filter", "safety", "guardrail_intervened":
-		return ErrRefused
 	case "schema_enforcement_failed":
 		return errSchemaSlipped
+	}
+	if filterReason.MatchString(reason) {
+		return ErrRefused
 	}
 	return fmt.Errorf("the server ended the reply with the reason %.40q", reason)
 }
@@ -52,11 +61,14 @@ const statusOverloaded = 529 // Anthropic's
 // Vendors give these under the same statuses as other failures, so only their words tell them apart.
 // A miss changes the advice and the pause before the next call, and never makes a reply.
 var (
-	noCredit   = regexp.MustCompile(`(?i)insufficient_quota|credit.balance|spend_limit|usage_limit_exceeded|API usage limits|billing_(error|hard_limit)`)
-	filtered   = regexp.MustCompile(`content_filter|content_policy_violation`)
-	overloaded = regexp.MustCompile(`(?i)overloaded|slow.down`)
-	tooLarge   = regexp.MustCompile(`(?i)(request|prompt|input)[ _](is )?too[ _](large|long)|context_length_exceeded`)
-	overLimit  = regexp.MustCompile(`(?i)limit:? (\d+),.{0,30}requested:? ~?(\d+)`)
+	noCredit     = regexp.MustCompile(`(?i)insufficient_quota|credit.balance|spend_limit|usage_limit_exceeded|API usage limits|billing_(error|hard_limit)`)
+	filtered     = regexp.MustCompile(`(?i)content_filter|content.policy|(was|been) flagged|moderation|prohibited_content|data_inspection_failed|guardrail`)
+	filterReason = regexp.MustCompile(`(?i)refusal|content.filter|safety|guardrail|recitation|prohibited|blocklist|spii|sensitive|moderation`)
+	badKey       = regexp.MustCompile(`(?i)api.key.(is.)?(not.valid|invalid|expired)|(invalid|incorrect|valid).api.key`)
+	slipped      = regexp.MustCompile(`json_validate_failed`)
+	overloaded   = regexp.MustCompile(`(?i)overloaded|slow.down`)
+	tooLarge     = regexp.MustCompile(`(?i)(request|prompt|input)[ _](is )?too[ _](large|long)|context.(length|size|window)`)
+	overLimit    = regexp.MustCompile(`(?i)limit:? (\d+),.{0,30}requested:? ~?(\d+)`)
 )
 
 // neverFits reports whether a provider says that one request alone is over a limit, so that no wait will help.
@@ -69,27 +81,54 @@ func neverFits(body string) bool {
 	return requested > limit || tooLarge.MatchString(body)
 }
 
+// A statusError is a response that holds no reply.
+type statusError struct {
+	status int
+	body   string
+}
+
+func (e *statusError) Error() string { return fmt.Sprintf("HTTP %d: %.200q", e.status, e.body) }
+
 // failure names what a response with no reply means.
 func failure(status int, body string) error {
-	said := fmt.Errorf("HTTP %d: %.200q", status, body)
+	said := &statusError{status, body}
+	if kind := kindOfFailure(status, body); kind != nil {
+		return fmt.Errorf("%w: %w", kind, said)
+	}
+	return said
+}
+
+// kindOfFailure returns nil for a provider that is down, or that will not serve this account.
+func kindOfFailure(status int, body string) error {
 	if status == http.StatusPaymentRequired || noCredit.MatchString(body) {
-		return fmt.Errorf("%w: %w", ErrNoCredit, said)
+		return ErrNoCredit
 	}
 	switch status {
 	case http.StatusTooManyRequests, statusOverloaded:
 		if neverFits(body) {
-			return fmt.Errorf("%w: %w", ErrRejected, said)
+			return errTooLarge
 		}
-		return fmt.Errorf("%w: %w", ErrBusy, said)
+		return ErrBusy
 	case http.StatusServiceUnavailable:
 		if overloaded.MatchString(body) {
-			return fmt.Errorf("%w: %w", ErrBusy, said)
+			return ErrBusy
+		}
+	case http.StatusForbidden, http.StatusUnavailableForLegalReasons:
+		if filtered.MatchString(body) {
+			return ErrRefused
 		}
 	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
-		if filtered.MatchString(body) {
-			return fmt.Errorf("%w: %w", ErrRefused, said)
+		switch {
+		case slipped.MatchString(body): // first, since it quotes the model, and so perhaps the page
+			return errSchemaSlipped
+		case filtered.MatchString(body):
+			return ErrRefused
+		case badKey.MatchString(body):
+			return nil
+		case status == http.StatusRequestEntityTooLarge || tooLarge.MatchString(body):
+			return errTooLarge
 		}
-		return fmt.Errorf("%w: %w", ErrRejected, said)
+		return ErrRejected
 	}
-	return said
+	return nil
 }

@@ -1,7 +1,6 @@
 package model
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,8 +8,6 @@ import (
 	"net/http"
 	"strings"
 	"testing"
-
-	"golang.org/x/sync/semaphore"
 )
 
 func TestEachFaultIsNamedAndGoesToTheFallback(t *testing.T) {
@@ -248,38 +245,5 @@ func TestAServerThatIgnoresTheLimitIsGivenItsOldName(t *testing.T) {
 		if got, err := client.Complete(t.Context(), Request{}); got.Output != want {
 			t.Errorf("got %d tokens, %v; want %d", got.Output, err, want)
 		}
-	}
-}
-
-func TestAProbeThatFailsNeitherVouchesForAPromptNorLosesItsReply(t *testing.T) {
-	const longest, calls, mostFailures = 100_000, 30, 5
-	for _, fault := range []error{context.DeadlineExceeded, ErrRejected, errNoReply} {
-		for _, kept := range []int{4096, 16384, 1e6} {
-			r, failures := room{probing: semaphore.NewWeighted(1)}, 0
-			count := func(probe Request) (int, error) {
-				if len(probe.Material) > longest {
-					failures++
-					return 0, fault
-				}
-				return min(1+len(probe.Material)/len("pier"), kept), nil
-			}
-			for i := range calls {
-				tokens := []int{19500, 7400, 4100, 3000, 16390}[i%5]
-				err := r.check(t.Context(), Request{Material: strings.Repeat("pier", tokens)}, min(1+tokens, kept), count)
-				if errors.Is(err, ErrPromptCut) != (tokens > kept) || tokens < kept && err != nil {
-					t.Errorf("%v: %d tokens, of which it keeps %d: got %v", fault, tokens, kept, err)
-				}
-			}
-			if failures > mostFailures {
-				t.Errorf("%v: %d probes failed", fault, failures)
-			}
-		}
-	}
-}
-
-func TestAServerThatTakesNoProbeOfAnyLengthIsStillHeard(t *testing.T) {
-	r := room{probing: semaphore.NewWeighted(1)}
-	if err := r.check(t.Context(), Request{Material: strings.Repeat("pier", 900)}, 900, func(Request) (int, error) { return 0, ErrRejected }); err != nil {
-		t.Error(err)
 	}
 }

@@ -77,13 +77,24 @@ func (l *limits) admit(ctx context.Context, tokens int, mayWait bool) error {
 	if !ok {
 		return ErrBusy
 	}
-	if wait > 0 {
+	return sleep(ctx, wait)
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	if d > 0 {
 		select {
-		case <-time.After(wait):
+		case <-time.After(d):
 		case <-ctx.Done():
 		}
 	}
 	return ctx.Err()
+}
+
+// heldFor returns how long the provider has asked to be left alone.
+func (l *limits) heldFor(now time.Time) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.notBefore.Sub(now)
 }
 
 // reserve takes room for a call, and says how long it must wait. If it refuses, it takes nothing.

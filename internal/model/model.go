@@ -20,8 +20,10 @@ type Config struct {
 	Name      string          `json:"name" yaml:"name"`
 	Key       string          `json:"key,omitempty" yaml:"key"`
 	KeyEnv    string          `json:"key_env,omitempty" yaml:"key_env"`       // the variable that holds the key, if Key is empty
-	Timeout   config.Duration `json:"timeout,omitempty" yaml:"timeout"`       // for a call to this provider; 30 s by default
+	Timeout   config.Duration `json:"timeout,omitempty" yaml:"timeout"`       // for a call to this provider; learned from its replies by default
 	MaxTokens int             `json:"max_tokens,omitempty" yaml:"max_tokens"` // of a reply
+	// ContextTokens is the size of the model's context. It spares a server that does not state one all probes but the first.
+	ContextTokens int `json:"context_tokens,omitempty" yaml:"context_tokens"`
 
 	// Parameters, such as a reasoning effort, are laid over the body of each request, and Headers over its headers.
 	Parameters map[string]any    `json:"parameters,omitempty" yaml:"parameters"`
@@ -34,8 +36,8 @@ type Config struct {
 	NoSchema bool `json:"no_schema,omitempty" yaml:"no_schema"`
 
 	// Limits to stay within; none by default.
-	// They spare a provider's 429s, so set them to your plan's, which only you know. The gain was not
-	// measured; see journal/bugs/G12-tokens-a-minute.md.
+	// A validator learns its provider's own from 429s. Set these to leave part of a plan for other uses, or
+	// to bound a bill. See journal/fitting-a-provider.md.
 	RequestsPerMinute int `json:"requests_per_minute,omitempty" yaml:"requests_per_minute"`
 	TokensPerMinute   int `json:"tokens_per_minute,omitempty" yaml:"tokens_per_minute"` // sent, at four bytes each
 
@@ -68,7 +70,11 @@ type Request struct {
 	// Schema, if set, is a JSON Schema that the reply is held to, where the provider
 	// can do that. Not all can, so the instructions must describe it too.
 	Schema json.RawMessage
+
+	isProbe bool
 }
+
+func (r Request) bytes() int { return len(r.Instructions) + len(r.Material) + len(r.Schema) }
 
 func (r Request) size() int { return tokensIn(r.Instructions) + tokensIn(r.Material) }
 
@@ -84,6 +90,10 @@ type Reply struct {
 	Tokens
 	// Unheld says that the provider would not take the request's schema, and was asked without.
 	Unheld bool
+
+	counted    int  // tokens of input, by the server's own word, in the request that gave this text
+	limited    int  // tokens of output that max_tokens should have bounded
+	wroteCache bool // the provider charged for keeping the prompt
 }
 
 // Tokens are as the provider counted them, or else estimated at four bytes each.
@@ -92,19 +102,25 @@ type Tokens struct{ Input, Output int }
 func (t Tokens) plus(more Tokens) Tokens { return Tokens{t.Input + more.Input, t.Output + more.Output} }
 
 // A Client is safe for concurrent use.
-type Client struct{ providers []*provider }
+type Client struct {
+	providers []*provider
+	stop      context.CancelFunc // ends their probes
+}
 
 // New returns a client. It reads no key from the environment but those that
 // KeyEnv names, so a key for one provider is never sent to another.
 func New(cfg Config) (*Client, error) {
-	c, field := new(Client), "model"
+	life, stop := context.WithCancel(context.Background())
+	c, field := &Client{stop: stop}, "model"
 	for _, alone := range cfg.Providers() {
-		p, err := newProvider(alone)
+		p, err := newProvider(life, alone)
 		if err != nil {
+			stop()
 			return nil, fmt.Errorf("%s: %w", field, err)
 		}
 		c.providers, field = append(c.providers, p), field+".fallback"
 	}
+	c.providers[len(c.providers)-1].isLast = true
 	return c, nil
 }
 
@@ -113,12 +129,11 @@ func New(cfg Config) (*Client, error) {
 func (c *Client) Complete(ctx context.Context, r Request) (Reply, error) {
 	var spent Tokens
 	var failures error
-	for i, p := range c.providers {
-		last := i == len(c.providers)-1
-		if !last && p.health.resting(time.Now()) {
+	for _, p := range c.providers {
+		if !p.isLast && p.health.resting(time.Now()) {
 			continue
 		}
-		reply, err := p.complete(ctx, r, last)
+		reply, err := p.complete(ctx, r)
 		spent = spent.plus(reply.Tokens)
 		if err == nil {
 			reply.Tokens = spent
@@ -132,8 +147,9 @@ func (c *Client) Complete(ctx context.Context, r Request) (Reply, error) {
 	return Reply{Tokens: spent}, failures
 }
 
-// Close drops the idle connections.
+// Close ends any probe, and drops the idle connections.
 func (c *Client) Close() {
+	c.stop()
 	for _, p := range c.providers {
 		p.transport.CloseIdleConnections()
 	}

@@ -9,7 +9,7 @@ import (
 // openAI is the protocol of chat completions, which most servers also speak.
 type openAI struct{}
 
-func (openAI) address(base string) string { return strings.TrimSuffix(base, "/") + "/chat/completions" }
+func (openAI) path(base string) string { return base + "/chat/completions" }
 
 func (openAI) headers() http.Header { return http.Header{} }
 
@@ -21,7 +21,7 @@ type message struct {
 func (openAI) encode(cfg *Config, r Request) map[string]any {
 	body := map[string]any{"model": cfg.Name, "messages": []message{{"system", r.Instructions}, {"user", r.Material}}}
 	if cfg.MaxTokens > 0 {
-		body["max_completion_tokens"] = cfg.MaxTokens
+		body[newLimit] = cfg.MaxTokens
 	}
 	if r.Schema != nil {
 		body["response_format"] = map[string]any{
@@ -47,12 +47,20 @@ func (openAI) decode(body []byte) (Reply, error) {
 		Usage struct {
 			Input  count `json:"prompt_tokens"`
 			Output count `json:"completion_tokens"`
+			Total  count `json:"total_tokens"` // xAI has the thinking only here.
+			Cache  struct {
+				Written count `json:"cache_write_tokens"`
+			} `json:"prompt_tokens_details"`
 		}
 	}
 	if json.Unmarshal(body, &response) != nil || len(response.Choices) == 0 || response.Error != nil || response.Choices[0].Error != nil {
 		return Reply{}, errNoReply
 	}
-	choice, reply := response.Choices[0], Reply{Model: response.Model, Tokens: Tokens{int(response.Usage.Input), int(response.Usage.Output)}}
+	choice, usage := response.Choices[0], response.Usage
+	reply := Reply{Model: response.Model, Tokens: Tokens{int(usage.Input), int(usage.Output)}, limited: int(usage.Output), wroteCache: usage.Cache.Written > 0}
+	if usage.Input > 0 {
+		reply.Output = max(reply.Output, int(usage.Total-usage.Input))
+	}
 	if choice.Message.Refusal != "" {
 		return reply, ErrRefused
 	}

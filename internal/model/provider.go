@@ -15,17 +15,16 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyhall/tallyhall/internal/errand"
 	"github.com/tallyhall/tallyhall/internal/model/gather"
 )
 
 const (
-	defaultTimeout = 30 * time.Second
-	maxResponse    = 1 << 20
-	maxRefused     = 256 // schemas remembered
+	maxResponse = 1 << 20
 
+	// A server that cannot be reached in this time is down, and not slow.
+	connectTimeout = 10 * time.Second
 	// Over HTTP/1.1 each call in flight holds a connection, and all may come free at once.
 	idleConnections = 1024
 )
@@ -33,27 +32,28 @@ const (
 // A provider is one model at one address.
 type provider struct {
 	cfg       Config
+	isLast    bool // it has no fallback
+	base      *url.URL
+	address   string // of its calls
 	protocol  protocol
 	header    http.Header
 	transport *http.Transport
 	limits    limits
+	timeout   Timeout
 	health    health
-	room      room
+	room      *room
+	habits    *habits
 	beat      errand.Beat
 
-	// refused holds the schemas that it would not take. They are told apart,
-	// lest one template's odd schema switch structured output off for all.
-	refused *lru.Cache[string, struct{}]
+	// checkedInput and checkedOutput are the tokens of probes and pieces that no reply has yet been charged with.
+	checkedInput, checkedOutput atomic.Int64
 
-	// needsOldLimit is set once a reply has passed max_completion_tokens, which some servers ignore.
-	needsOldLimit atomic.Bool
-
-	frames *lru.Cache[string, frame] // by their instructions
+	frames *lru.Cache[frameKey, frame]
 }
 
 // A protocol is how one vendor words a call and its reply.
 type protocol interface {
-	address(base string) string
+	path(base string) string
 	headers() http.Header
 	encode(*Config, Request) map[string]any
 	decode(body []byte) (Reply, error)
@@ -61,7 +61,7 @@ type protocol interface {
 
 var protocols = map[string]protocol{"": openAI{}, "openai": openAI{}, "anthropic": anthropic{}}
 
-func newProvider(cfg Config) (*provider, error) {
+func newProvider(life context.Context, cfg Config) (*provider, error) {
 	base, err := url.Parse(cfg.BaseURL)
 	switch {
 	case err != nil || base.Host == "" || base.Scheme != "http" && base.Scheme != "https":
@@ -70,7 +70,7 @@ func newProvider(cfg Config) (*provider, error) {
 		return nil, errors.New("name must say which of the provider's models to use")
 	case protocols[cfg.Protocol] == nil:
 		return nil, errors.New("protocol must be openai or anthropic")
-	case min(cfg.MaxTokens, cfg.RequestsPerMinute, cfg.TokensPerMinute) < 0:
+	case min(cfg.MaxTokens, cfg.ContextTokens, cfg.RequestsPerMinute, cfg.TokensPerMinute) < 0 || cfg.Timeout < 0:
 		return nil, errors.New("a limit cannot be negative")
 	}
 	for _, ours := range []string{"model", "messages", "system", "stream"} {
@@ -84,10 +84,11 @@ func newProvider(cfg Config) (*provider, error) {
 			return nil, fmt.Errorf("the environment variable %s must hold the key", cfg.KeyEnv)
 		}
 	}
-	p := &provider{cfg: cfg, protocol: protocols[cfg.Protocol], room: room{probing: semaphore.NewWeighted(1)}}
-	p.transport = p.newTransport()
-	p.refused, _ = lru.New[string, struct{}](maxRefused) // The size is positive.
-	p.frames, _ = lru.New[string, frame](maxFrames)
+	p := &provider{cfg: cfg, base: base, protocol: protocols[cfg.Protocol], habits: newHabits()}
+	calls := *base // with its query, in which Azure names a version
+	calls.Path, calls.RawPath = p.protocol.path(strings.TrimSuffix(base.Path, "/")), p.protocol.path(strings.TrimSuffix(base.EscapedPath(), "/"))
+	p.address, p.transport, p.room = calls.String(), p.newTransport(), newRoom(life, p, cfg.ContextTokens)
+	p.frames, _ = lru.New[frameKey, frame](maxFrames) // The size is positive.
 	p.limits.set(cfg)
 	p.header = p.protocol.headers()
 	p.header.Set("Content-Type", "application/json")
@@ -105,17 +106,16 @@ func newProvider(cfg Config) (*provider, error) {
 }
 
 func (p *provider) newTransport() *http.Transport {
-	timeout := p.cfg.Timeout.Or(defaultTimeout)
 	transport := &http.Transport{
 		Proxy:                  http.ProxyFromEnvironment,
 		DialContext:            p.dial,
 		ForceAttemptHTTP2:      true,
-		TLSHandshakeTimeout:    timeout,
+		TLSHandshakeTimeout:    connectTimeout,
 		MaxIdleConnsPerHost:    idleConnections,
 		IdleConnTimeout:        time.Minute,
 		MaxResponseHeaderBytes: 64 << 10,
 		// A shared connection that dies silently would otherwise swallow every call.
-		HTTP2: &http.HTTP2Config{SendPingTimeout: timeout, PingTimeout: timeout},
+		HTTP2: &http.HTTP2Config{SendPingTimeout: leastTimeout, PingTimeout: leastTimeout},
 	}
 	if p.cfg.HTTP2 {
 		transport.Protocols = new(http.Protocols)
@@ -126,7 +126,7 @@ func (p *provider) newTransport() *http.Transport {
 }
 
 func (p *provider) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
@@ -135,24 +135,22 @@ func (p *provider) dial(ctx context.Context, network, address string) (net.Conn,
 
 // complete returns a reply only if the model had the whole request, and ended by itself.
 // It waits a little for the limits to make room, if no other provider could take the call.
-func (p *provider) complete(ctx context.Context, r Request, mayWait bool) (Reply, error) {
-	if err := p.limits.admit(ctx, r.size(), mayWait); err != nil {
+func (p *provider) complete(ctx context.Context, r Request) (Reply, error) {
+	if err := p.limits.admit(ctx, r.size(), p.isLast); err != nil {
 		return Reply{}, fmt.Errorf("ask %s: %w", p.cfg.Name, err)
 	}
+	p.room.prepare(r)
 	reply, err := p.call(ctx, r)
-	counted := reply.Input
+	counted := reply.counted
 	if err == nil || errors.Is(err, ErrCutOff) {
-		reply.Tokens = Tokens{cmp.Or(counted, r.size()), cmp.Or(reply.Output, tokensIn(reply.Text))}
+		reply.Tokens = Tokens{cmp.Or(reply.Input, r.size()), cmp.Or(reply.Output, tokensIn(reply.Text))}
 	}
 	if err == nil {
-		err = p.room.check(ctx, r, counted, func(longer Request) (int, error) {
-			probe, err := p.call(ctx, longer) // Behind a limit that other calls keep full, it would never be sent.
-			reply.Tokens = reply.plus(probe.Tokens)
-			return probe.Input, err
-		})
+		err = p.room.check(ctx, r, counted)
 	}
+	reply.Tokens = reply.plus(Tokens{int(p.checkedInput.Swap(0)), int(p.checkedOutput.Swap(0))})
 	if ctx.Err() == nil && !errors.Is(err, ErrBusy) {
-		p.health.note(time.Now(), err == nil || errors.Is(err, ErrCutOff) || errors.Is(err, ErrRejected))
+		p.health.note(time.Now(), isSignOfLife(err))
 	}
 	if err != nil {
 		return Reply{Tokens: reply.Tokens}, fmt.Errorf("ask %s: %w", p.cfg.Name, err)
@@ -160,37 +158,86 @@ func (p *provider) complete(ctx context.Context, r Request, mayWait bool) (Reply
 	return reply, nil
 }
 
-// call holds the model to the request's schema, unless the provider will not have it.
+// count heeds the provider's word on when to come back, but not the operator's limits. Other calls could keep those full for ever.
+func (p *provider) count(ctx context.Context, r Request) (int, error) {
+	if err := sleep(ctx, p.limits.heldFor(time.Now())); err != nil {
+		return 0, err
+	}
+	reply, err := p.call(ctx, r)
+	p.checkedInput.Add(int64(reply.Input))
+	p.checkedOutput.Add(int64(reply.Output))
+	return reply.counted, err
+}
+
+// call gives a request as long as the operator allows, or else as long as the provider has shown that it needs.
 func (p *provider) call(ctx context.Context, r Request) (Reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, p.cfg.Timeout.Or(defaultTimeout))
+	began, limit := time.Now(), p.cfg.Timeout.Or(p.timeout.Limit())
+	timed, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	plain := Request{Instructions: r.Instructions, Material: r.Material}
+	reply, err := p.callUnderSchema(timed, r)
+	switch {
+	case err == nil:
+		p.timeout.Replied(time.Since(began))
+	case timed.Err() != nil && ctx.Err() == nil:
+		if p.isLast { // A fallback should not wait ever longer for a provider that hangs.
+			p.timeout.Expired(limit)
+		}
+		err = fmt.Errorf("%w within %v: %w", ErrSlow, limit.Round(time.Millisecond), context.DeadlineExceeded)
+	}
+	return reply, err
+}
+
+// callUnderSchema holds the model to the request's schema, unless the provider will not have it.
+func (p *provider) callUnderSchema(ctx context.Context, r Request) (Reply, error) {
+	plain := r
+	plain.Schema = nil
 	if r.Schema == nil || p.cfg.NoSchema {
-		return p.post(ctx, plain)
+		return p.callInDialect(ctx, plain)
 	}
 	var held Reply
 	var failure error
-	if !p.refused.Contains(string(r.Schema)) {
-		held, failure = p.post(ctx, r)
+	if p.habits.takes(r.Schema) {
+		if held, failure = p.callInDialect(ctx, r); failure == nil {
+			p.habits.note(r.Schema, true)
+		}
 		if !mayBeTheSchemas(failure) {
 			return held, failure
 		}
 	}
-	reply, err := p.post(ctx, plain)
-	if err == nil && !errors.Is(failure, errSchemaSlipped) {
-		p.refused.Add(string(r.Schema), struct{}{})
+	reply, err := p.callInDialect(ctx, plain)
+	if err == nil && failure != nil && !errors.Is(failure, errSchemaSlipped) {
+		p.habits.note(r.Schema, false)
 	}
 	reply.Tokens, reply.Unheld = reply.plus(held.Tokens), true
 	return reply, err
 }
 
+// callInDialect asks once more if the provider rejects a field that can be left out, and remembers if that worked.
+func (p *provider) callInDialect(ctx context.Context, r Request) (Reply, error) {
+	spoken := p.habits.current()
+	reply, err := p.post(ctx, r, spoken)
+	if rejection, ok := errors.AsType[*statusError](err); ok && errors.Is(err, ErrRejected) {
+		if other := spoken.after(rejection.body); other != spoken {
+			if reply, err = p.post(ctx, r, other); err == nil {
+				p.habits.change(func(d *dialect) { *d = other })
+			}
+		}
+	}
+	if ignoresLimit := p.cfg.MaxTokens > 0 && reply.limited > p.cfg.MaxTokens; ignoresLimit || reply.wroteCache {
+		p.habits.change(func(d *dialect) {
+			d.needsOldLimit, d.chargesForCache = d.needsOldLimit || ignoresLimit, d.chargesForCache || reply.wroteCache
+		})
+	}
+	return reply, err
+}
+
 // post makes one request. It follows no redirect, which would carry the key.
-func (p *provider) post(ctx context.Context, r Request) (Reply, error) {
-	body, err := p.bodyOf(r)
+func (p *provider) post(ctx context.Context, r Request, in dialect) (Reply, error) {
+	body, err := p.bodyOf(r, in)
 	if err != nil {
 		return Reply{}, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.protocol.address(p.cfg.BaseURL), body)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.address, body)
 	if err != nil {
 		return Reply{}, err
 	}
@@ -204,9 +251,8 @@ func (p *provider) post(ctx context.Context, r Request) (Reply, error) {
 	defer response.Body.Close()
 	text, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponse))
 	if response.StatusCode != http.StatusOK {
-		p.limits.heed(time.Now(), response.Header)
-		if strings.Contains(string(text), oldLimit) {
-			p.needsOldLimit.Store(false)
+		if !r.isProbe { // A probe may be over a quota that no page comes near.
+			p.limits.heed(time.Now(), response.Header)
 		}
 		return Reply{}, failure(response.StatusCode, p.withoutKey(text))
 	}
@@ -215,9 +261,7 @@ func (p *provider) post(ctx context.Context, r Request) (Reply, error) {
 	}
 	reply, err := p.protocol.decode(text)
 	reply.Tokens = reply.believable(r, p.cfg.MaxTokens)
-	if p.cfg.MaxTokens > 0 && reply.Output > p.cfg.MaxTokens {
-		p.needsOldLimit.Store(true)
-	}
+	reply.counted, reply.limited = reply.Input, min(reply.limited, reply.Output)
 	switch {
 	case errors.Is(err, errNoReply): // Some gateways send an error with the status 200.
 		return reply, fmt.Errorf("%w: %w", errNoReply, failure(response.StatusCode, p.withoutKey(text)))

@@ -70,8 +70,8 @@ func TestTokensAreCounted(t *testing.T) {
 		`{"choices":[{"message":{"content":[{"type":"thinking","text":"hm"},{"type":"text","text":"pong"}]}}]}`: {3, 1},
 	} {
 		client := newFake(t, "openai", func(w http.ResponseWriter, r *http.Request) {
-			if r.ContentLength > leastPadding { // The probe, which only the first call pays for.
-				sends(200, strings.Replace(body, "70", "2070", 1))(w, r)
+			if r.ContentLength > leastProbe { // The probe, which only the first call pays for.
+				sends(200, strings.Replace(body, "70", "5070", 1))(w, r)
 			} else {
 				sends(200, body)(w, r)
 			}

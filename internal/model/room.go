@@ -1,145 +1,173 @@
 package model
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"strings"
-	"sync/atomic"
-
-	"golang.org/x/sync/semaphore"
+	"sync"
+	"time"
 )
 
 const (
-	countSlack   = 16   // tokens by which the counts of two prompts that were both cut may differ
-	leastPadding = 4000 // tokens, so that one probe covers all short prompts
+	countSlack = 16 // tokens by which the counts of two prompts that were both cut may differ
+
+	// Probes are in tokens. The least covers all short prompts, and the longest the bytes of a whole page with its instructions.
+	leastProbe, longestProbe = 4000, 48_000
+	// probeRest is how long probes stay shorter than one that failed.
+	probeRest = 10 * time.Minute
 )
 
-// room is how long a prompt a provider has been shown to take whole.
+// A counter is a provider, as far as it can tell how much of a prompt it takes.
+type counter interface {
+	// statedContext returns the size that the server itself gives, in tokens, or 0.
+	statedContext(context.Context) int
+	// count returns the tokens that it counts in a request. It may give an error too, which is then about the reply.
+	count(context.Context, Request) (int, error)
+}
+
+// room is how long a prompt a provider is known to take whole.
 //
 // Some servers cut a prompt that is longer than the model's context, and answer as if they had not. The only sign
 // is their count of its tokens, and we do not have their tokenizer. Some keep as much as fits, and some far less.
-// But no token is shorter than a byte. So a prompt surely fits once the server has counted as many tokens as that has bytes.
+// But no token is shorter than a byte. So a prompt surely fits if it has no more bytes than the context has tokens.
+//
+// That size comes from the server, or else from the settings, or else from probes: prompts of mere padding, whose count shows that so
+// much fits. They run in the background, one for all calls. A prompt that none of these covers is counted in pieces: see [room.addsUp].
 type room struct {
-	shown   atomic.Int64        // tokens
-	probing *semaphore.Weighted // one probe serves all the calls that wait for it
-	tooLong int                 // tokens, about those of the last probe that failed, or 0. It is guarded by probing
+	server counter
+	life   context.Context // of the probes
+
+	mu      sync.Mutex
+	fits    int  // tokens
+	setting int  // the operator's word for that, until it proves false
+	counts  bool // the server has given a count
+	asked   bool // for its context
+	isFinal bool // fits is the whole context, so probes could add nothing
+	probing *probe
+
+	// A probe that fails only makes the next ones shorter. It may have met a quota or a queue, so it says nothing about any prompt.
+	failed   int
+	failedAt time.Time
+
+	sparsest float64       // see [room.looksShort]
+	doubting chan struct{} // has room for the one count that is being looked into
 }
 
+// A probe is one try to show that more fits.
+type probe struct {
+	done   chan struct{}
+	passed bool
+}
+
+func newRoom(life context.Context, server counter, setting int) *room {
+	return &room{server: server, life: life, setting: setting, sparsest: usualSparsest, doubting: make(chan struct{}, 1)}
+}
+
+// prepare begins to find out whether a request fits, so that this takes no longer than the call itself.
+func (r *room) prepare(request Request) { r.widen(request.bytes()) }
+
 // check returns [ErrPromptCut] if the server, which counted so many tokens, did not take all of a request.
-// It may call probe, which returns the count for another request. A server cannot be checked
-// if it counts nothing, or rejects probes for their form and not their length.
-func (r *room) check(ctx context.Context, request Request, counted int, probe func(Request) (int, error)) error {
-	cut := func() error {
-		return fmt.Errorf("%w, and counted %d tokens of about %d", ErrPromptCut, counted, request.size())
-	}
+// A server cannot be checked if it counts nothing, or rejects probes for their form and not their length.
+func (r *room) check(ctx context.Context, request Request, counted int) error {
 	if counted == 0 {
 		return nil
 	}
-	// The context may have shrunk since it was probed, so a count that looks short is probed again.
-	looksShort := counted < request.size()*3/4
-	if looksShort && counted < len(strings.Fields(request.Material)) {
-		return cut() // No word takes less than a token.
+	r.mu.Lock()
+	r.counts = true
+	r.mu.Unlock()
+	if r.looksShort(request, counted) {
+		if isSettled, err := r.lookInto(ctx, request, counted); isSettled {
+			return err
+		}
 	}
-	most := max(len(request.Instructions)+len(request.Material)+len(request.Schema), 2*counted) // A server adds words of its own.
-	isShown := func() bool { return !looksShort && int64(most) <= r.shown.Load() }
-	if isShown() {
+	need := max(request.bytes(), 2*counted) // A server adds words of its own.
+	for p := r.widen(need); p != nil; p = r.widen(need) {
+		select {
+		case <-p.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if !p.passed {
+			break
+		}
+	}
+	r.mu.Lock()
+	fits := r.fits
+	r.mu.Unlock()
+	if need <= fits {
 		return nil
 	}
-	if err := r.probing.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	var more int
-	var err error
-	if !isShown() {
-		more, err = r.stretch(ctx, request, counted, most, probe)
-	}
-	r.probing.Release(1)
-	switch {
-	case err != nil, isShown(), more >= most+countSlack:
-		return err
-	case more > 0 && counted-countSlack < more && more < counted+countSlack: // It has stopped at the context.
-		return cut()
-	}
-	fits := max(more, counted)
-	if !looksShort {
-		fits = max(fits, int(r.shown.Load()))
-	}
-	isWhole, err := addsUp(request, counted, fits, probe)
+	err := r.addsUp(ctx, request, counted, fits)
 	if errors.Is(err, errTakesNoProbe) {
-		r.shown.Store(int64(most))
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.fits = max(r.fits, 2*need)
 		return nil
-	}
-	if err == nil && !isWhole {
-		return cut()
 	}
 	return err
 }
 
-// stretch returns the count of a request that is padded past so many tokens, or as far toward that as the server may take.
-// A probe that fails proves nothing, since a gateway may refuse what the server behind it would cut. The count is then 0.
-func (r *room) stretch(ctx context.Context, request Request, counted, most int, probe func(Request) (int, error)) (more int, err error) {
-	padTo := func(tokens int) (int, error) {
-		padded := request
-		padded.Material += "\nPay no heed to this padding:" + strings.Repeat(" pad", tokens-counted)
-		return probe(padded)
+// widen returns the probe to wait for, and starts it if need be. It returns nil if so many tokens fit, or if no probe would help.
+func (r *room) widen(need int) *probe {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if need <= r.fits || !r.counts || r.isFinal {
+		return nil
 	}
-	shown := int(r.shown.Load())
-	known := max(shown, counted)
-	// Each probe covers a quarter more, so about a dozen cover any page.
-	length := max(most*5/4, counted+leastPadding)
-	if r.tooLong > 0 {
-		length = min(length, (known+r.tooLong)/2)
-		r.tooLong += r.tooLong / 100 // It may have failed by chance.
+	if r.probing != nil {
+		return r.probing
 	}
-	if r.tooLong == 0 || length > known*5/4 {
-		more, err = padTo(length)
-		if more == 0 && !errors.Is(err, ErrBusy) && !errors.Is(err, context.Canceled) {
-			r.tooLong = length
-		}
+	length := max(need+countSlack, min(need*3/2, longestProbe), leastProbe) // About six cover any page.
+	if time.Since(r.failedAt) < probeRest && length >= r.failed {
+		length = (r.fits + r.failed) / 2
 	}
-	isHopeless := func() bool { return more == 0 && (ctx.Err() != nil || errors.Is(err, ErrBusy)) }
-	if mayBeAtContext := counted >= shown; more == 0 && mayBeAtContext && !isHopeless() {
-		more, err = padTo(counted + 4*countSlack)
+	if length < max(r.fits*5/4, leastProbe) && length < need+countSlack {
+		return nil
 	}
-	switch {
-	case isHopeless():
-		return 0, cmp.Or(err, ctx.Err())
-	case more >= most+countSlack:
-		r.shown.Store(int64(max(shown, more-countSlack)))
-	case more > 0:
-		r.shown.Store(int64(max(more, counted) - countSlack))
-	}
-	return more, nil
+	p := &probe{done: make(chan struct{})}
+	r.probing = p
+	go r.run(p, length, r.asked, r.setting)
+	r.asked = true
+	return p
 }
 
-var errTakesNoProbe = errors.New("it rejects even the shortest probe")
+func (r *room) run(p *probe, length int, hasAsked bool, setting int) {
+	var stated, counted int
+	if !hasAsked {
+		stated = r.server.statedContext(r.life)
+	}
+	if setting > 0 {
+		length = min(setting*7/8, longestProbe) // which leaves room for the reply
+	}
+	if stated == 0 {
+		counted, _ = r.server.count(r.life, Request{Instructions: "Reply with the word OK.", Material: padding(length), isProbe: true})
+	}
 
-// addsUp has the material counted in pieces that surely fit, and compares their sum.
-func addsUp(request Request, counted, fits int, probe func(Request) (int, error)) (bool, error) {
-	const mostPieces, tokensAtAnEdge = 16, 4
-	left := request.Material
-	request.Material = "."
-	bare, err := probe(request)
-	if bare == 0 && errors.Is(err, ErrRejected) && !errors.Is(err, ErrRefused) {
-		return false, errTakesNoProbe
-	}
-	if bare == 0 && err != nil {
-		return false, err
-	}
-	sum, size := bare, max(fits-bare, countSlack)
-	if len(left) > mostPieces*size {
-		return false, nil
-	}
-	for left != "" {
-		end := min(size, len(left))
-		request.Material, left = strings.ToValidUTF8(left[:end], ""), left[end:]
-		n, err := probe(request)
-		if n == 0 && err != nil {
-			return false, err
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	defer close(p.done)
+	r.probing, p.passed = nil, counted >= length
+	switch wasCut := counted > 0 && !p.passed; {
+	case stated > 0:
+		r.fits, r.isFinal = stated, true
+	case setting > 0 && !wasCut:
+		r.fits, r.isFinal = setting, true
+	default:
+		r.fits, r.setting = max(r.fits, counted-countSlack), 0
+		if !p.passed {
+			r.failed, r.failedAt = length, time.Now()
 		}
-		sum += n - bare - tokensAtAnEdge
 	}
-	return sum <= counted+countSlack, nil
+}
+
+// padding has so many tokens, or more.
+func padding(tokens int) string { return strings.Repeat(" pad", tokens+countSlack) }
+
+// forget is for when a server has cut a prompt that should have fitted. It may have been started again with a smaller context.
+func (r *room) forget(request Request) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if request.bytes() <= r.fits {
+		r.fits, r.setting, r.asked, r.isFinal = 0, 0, false, false
+	}
 }

@@ -22,7 +22,7 @@ func (c *count) UnmarshalJSON(raw []byte) error {
 
 // believable drops a count that no call with this request could have had. No token is shorter than a byte.
 func (t Tokens) believable(r Request, maxTokens int) Tokens {
-	if t.Input > len(r.Instructions)+len(r.Material)+len(r.Schema)+hiddenPrompt {
+	if t.Input > r.bytes()+hiddenPrompt {
 		t.Input = 0
 	}
 	if t.Output > max(maxTokens, longestReply) {

@@ -50,7 +50,7 @@ func checkModel(ctx context.Context, cfg model.Config, slots int) Finding {
 	took := since(began)
 	switch {
 	case errors.Is(err, judge.ErrBusy):
-		return found(Warning, "lower slots, or set requests_per_minute or a fallback", "%s has no capacity just now, and is unexamined", cfg.Name)
+		return found(Warning, "try again in a minute, or add a fallback", "%s has no capacity just now, and is unexamined", cfg.Name)
 	case err != nil:
 		return found(Failure, cure(ctx, cfg, err), "%s gave no reading: %v", cfg.Name, err)
 	case first.last.Model == stubName:
@@ -66,7 +66,7 @@ func checkModel(ctx context.Context, cfg model.Config, slots int) Finding {
 		f.Detail += "; " + detail
 	}
 	if took > slowCall {
-		warn("choose a faster model, or it will miss votes", "it took "+took.String()+" to read a short page")
+		warn("choose a faster model, or answers that need its vote will wait for it", "it took "+took.String()+" to read a short page")
 	}
 	if first.last.Unheld {
 		warn("set no_schema, or use a server that has structured output", "it answers only when it is held to no schema")
@@ -108,7 +108,7 @@ func knownCure(err error) string {
 	case errors.Is(err, judge.ErrMalformed):
 		return "choose a model that keeps to a form"
 	case errors.Is(err, context.DeadlineExceeded):
-		return "raise timeout, or choose a faster model"
+		return "remove or raise timeout, or choose a faster model"
 	}
 	return ""
 }
