@@ -27,6 +27,7 @@ type lane struct {
 	Live    int      // those that are under way
 	Stay    Clock    // for how long they have lately been, on average
 	Rate    int      // at which they have lately left, in an hour, less the repeats, wordings and appeals that followed them
+	Lasting int64    // the same over a longer memory, in a thousand hours
 	Left    int      // how many have in this block
 	Next    Clock    // the place of the first that is due and still parked, or 0
 	Owed    int      // turns that new hearings have given up to older ones, in this block
@@ -42,6 +43,7 @@ const (
 	firstStay    = 10 * time.Second
 	stayMemory   = 64 // hearings
 	rateMemory   = 10 * time.Second
+	longMemory   = 2 * time.Minute
 	saturatedFor = 30 * time.Second // after the models' queue has gone, if it grew to half a reading
 	// longestQueue is the longest that a new question is let wait for its turn, however patient it is.
 	longestQueue = 10 * time.Minute
@@ -59,6 +61,7 @@ func (s *Steering) lane(payer string) *lane {
 func (l *lane) settleRate(elapsed Clock, outage bool) {
 	if !outage {
 		l.Rate += int((int64(l.Left)*time.Hour.Milliseconds() - int64(l.Rate)*elapsed.Milliseconds()) / rateMemory.Milliseconds())
+		l.Lasting += (int64(l.Left)*1000*time.Hour.Milliseconds() - l.Lasting*elapsed.Milliseconds()) / longMemory.Milliseconds()
 	}
 	l.Left = 0
 }
@@ -241,8 +244,8 @@ const (
 	dearSeats, usualSites = 24, 3
 	// Unless a site or an operator allows more, a validator fetches one of the site's pages this often.
 	usualSiteTurn = 500 * time.Millisecond
-	// A few hearings that end together say nothing of a rate. This is 16 in its memory.
-	leastTellingRate = 16 * int(time.Hour/rateMemory)
+	// A few hearings that end together say nothing of a rate. These are 16 in each memory.
+	leastTellingRate, leastLastingRate = 16 * int(time.Hour/rateMemory), 16 * int(time.Hour/longMemory)
 	// A little is taken however short the patience, and no more than untimedQueue while the time of a reading is a guess.
 	shortestQueue, untimedQueue = 30 * time.Second, 2 * time.Minute
 )
@@ -252,7 +255,8 @@ const (
 func (s *Steering) Overbooked(payer, template string, patience Clock) bool {
 	l, within := cmp.Or(s.is.Lanes[payer], new(lane)), max(longestWait(patience), shortestQueue)
 	all, reading, validators := s.inHand(payer, l), firstReading, s.k.Roster().Size()
-	keepsUp := l.Rate > leastTellingRate && l.timeFor(all) <= within
+	_, isTelling := l.rate()
+	keepsUp := isTelling && l.timeFor(all) <= within
 	if s.is.Slots == 0 || keepsUp {
 		return false
 	}
@@ -278,9 +282,19 @@ func (s *Steering) inHand(payer string, l *lane) int {
 	return l.Live + s.k.Queued(payer) + s.k.Undrawn(payer)
 }
 
+// rate returns how many hearings leave in an hour, and whether enough have left to tell. A small network shows that only over minutes.
+// It could not be judged by its slots instead, since a queue makes its readings seem long until well after the queue has gone.
+func (l *lane) rate() (_ int, isTelling bool) {
+	if lasting := int(l.Lasting / 1000); l.Rate <= leastTellingRate && lasting > leastLastingRate {
+		return min(lasting, leastTellingRate), true
+	}
+	return l.Rate, l.Rate > leastTellingRate
+}
+
 // timeFor is how long some hearings take to leave, at the lane's rate.
 func (l *lane) timeFor(hearings int) Clock {
-	return min(time.Hour/Clock(max(l.Rate, 1)), longestQueue) * Clock(hearings)
+	rate, _ := l.rate()
+	return min(time.Hour/Clock(max(rate, 1)), longestQueue) * Clock(hearings)
 }
 
 // expectedWait is how long a payer's line will take. While the models work as fast as they can, hearings that are under

@@ -87,6 +87,26 @@ models: {slots: 2, latency: {median: 4s, p99: 12s}}
 faults: {paused: {share: 0}}`, validators, rate)
 }
 
+// The sites let seven validators end one hearing a second, so the door allows a queue of 600. Its readings still seem long once the burst has drained to half of that.
+func TestASmallNetworkTakesQuestionsAgainOnceABurstLeavesRoom(t *testing.T) {
+	t.Parallel()
+	got := tallyOverload(t, `
+duration: 12m
+drain: 15m
+cluster: {validators: 7, patience: 1h}
+policies: {count: 5000, places: 500}
+load: {rate: 6, steps: [{at: 150s, rate: 0}, {at: 9m, rate: 0.2}]}
+web: {rate: 1}
+models: {latency: {median: 15s, p99: 45s}}`, options())
+	late := 0
+	for _, c := range got.all {
+		late += int(bit(c.At > 9*time.Minute))
+	}
+	if got.refused == 0 || late < 25 {
+		t.Errorf("%d claims were refused in all, and only %d of about 36 were taken after the burst", got.refused, late)
+	}
+}
+
 var burstRates = map[int]int{4: 40, 40: 150} // by validators
 
 // No queue has yet shown how little the models can do. The checker holds what is taken to its patience.
