@@ -145,6 +145,12 @@ func (st stage) print(p printer) error {
 	})
 }
 
+func warnOfOutage(w io.Writer, c *founding.Ceremony) {
+	if warning := c.OutageWarning(); warning != "" {
+		explain.Printf(w, "Warning: %s", warning)
+	}
+}
+
 func printReasons(w io.Writer, heading string, reasons map[string]string) {
 	for _, name := range slices.Sorted(maps.Keys(reasons)) {
 		explain.Printf(w, "%-11s %s: %s", heading, name, reasons[name])

@@ -172,6 +172,7 @@ func describeChange(w io.Writer, c *founding.Ceremony) {
 			explain.Printf(w, "Warning: %s would run %d of them, enough to halt the network.", operator, runs[operator])
 		}
 	}
+	warnOfOutage(w, c)
 	fmt.Fprintln(w)
 }
 

@@ -84,6 +84,7 @@ func charterCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			warnOfOutage(cmd.ErrOrStderr(), folder.Ceremony)
 			return printerOf(cmd).print(stageOf(folder, nil), func() { fmt.Fprintln(cmd.OutOrStdout(), folder.ID) })
 		},
 	}

@@ -76,6 +76,7 @@ Use only cards that you got from their owners: nothing else shows whose a card i
 			if err != nil {
 				return err
 			}
+			warnOfOutage(cmd.ErrOrStderr(), folder.Ceremony)
 			stepped, err := a.attend(cmd, folder)
 			if err != nil {
 				return err

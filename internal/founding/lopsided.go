@@ -18,19 +18,24 @@ type dominance struct {
 
 // dominanceIn returns the zero value unless the members are lopsided. A roster that has only one group is not, since nobody else is needed.
 func dominanceIn(members []hall.Member, groupOf func(hall.Member) string) dominance {
-	sizes, among := map[string]int{}, 0
-	for _, m := range members {
-		if !m.Gone {
-			sizes[groupOf(m)]++
-			among++
-		}
-	}
+	sizes, among := groupSizes(members, groupOf)
 	for _, name := range slices.Sorted(maps.Keys(sizes)) {
 		if others := among - sizes[name]; others > 0 && others <= ballot.Liars(among) {
 			return dominance{name, sizes[name], among}
 		}
 	}
 	return dominance{}
+}
+
+func groupSizes(members []hall.Member, groupOf func(hall.Member) string) (sizes map[string]int, among int) {
+	sizes = map[string]int{}
+	for _, m := range members {
+		if !m.Gone {
+			sizes[groupOf(m)]++
+			among++
+		}
+	}
+	return sizes, among
 }
 
 // checkBalance refuses a roster that new cards make lopsided, or more so than those who stay would be without them.
