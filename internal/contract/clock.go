@@ -6,8 +6,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
+	"unicode"
+	"unicode/utf8"
 
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 	"github.com/tallyhall/tallyhall/internal/web/notation"
 )
 
@@ -25,15 +29,38 @@ func (t *Template) AsWritten(page string, fields map[string]json.RawMessage) {
 	}
 }
 
-var endOfSentence = regexp.MustCompile(`(\d|\pL\pL)\. `)
+// daysOfMonth finds each, by its number.
+var daysOfMonth = sync.OnceValue(func() (days [32]*dfa.Regexp) {
+	for day := range days {
+		days[day] = dfa.MustCompile(`\b0?` + strconv.Itoa(day) + `(\D|$)`)
+	}
+	return days
+})
+
+// sentencesOf ends one at each line's end, and at a stop and a space that follow a digit or two letters.
+func sentencesOf(text string) (sentences []string) {
+	for line := range strings.SplitSeq(text, "\n") {
+		start := 0
+		for i := 1; i+1 < len(line); i++ {
+			if line[i] != '.' || line[i+1] != ' ' {
+				continue
+			}
+			last, size := utf8.DecodeLastRuneInString(line[:i])
+			if before, _ := utf8.DecodeLastRuneInString(line[:i-size]); isDigit(line[i-1]) || unicode.IsLetter(last) && unicode.IsLetter(before) {
+				sentences, start = append(sentences, line[start:i+2]), i+2
+			}
+		}
+		sentences = append(sentences, line[start:])
+	}
+	return sentences
+}
 
 // showsMoment believes midnight only beside its day of the month, since that is what models write for no hour.
 func showsMoment(page string, t time.Time) bool {
 	if t.Hour()+t.Minute() > 0 {
 		return showsClock(page, t.Hour(), t.Minute())
 	}
-	day := regexp.MustCompile(`\b0?` + strconv.Itoa(t.Day()) + `(\D|$)`)
-	sentences := strings.Split(endOfSentence.ReplaceAllString(withPlainDigits(page), "$0\n"), "\n")
+	day, sentences := daysOfMonth()[t.Day()], sentencesOf(withPlainDigits(page))
 	return slices.ContainsFunc(sentences, func(s string) bool { return day.MatchString(s) && showsClock(s, 0, 0) })
 }
 
@@ -104,20 +131,20 @@ const (
 )
 
 var (
-	meridiem = regexp.MustCompile(`^ ?` + amOrPm)
+	meridiem = dfa.MustCompile(`^ ?` + amOrPm)
 
 	// What may follow an hour: ":30", "h30", " heures 30", "点半"; or, after words such as "kl.", also ",30" or "-30".
 	plainMinutes  = regexp.MustCompile(`^[:.∶ugh](\d\d)(?::\d\d)?(?:$|(\D))`)
-	looseMinutes  = regexp.MustCompile(`^(?:[,-]| [yeи] | et )(\d\d)(?:$|(\D))`)
-	wordedMinutes = regexp.MustCompile(`^ ?(?:` + oClock + `|` + hoursLong + `) ?(?:[yeи] |et )?(?:(\d\d)(?:$|\D)|(\d) ?[分분])`)
+	looseMinutes  = dfa.MustCompile(`^(?:[,-]| [yeи] | et )(\d\d)(?:$|(\D))`)
+	wordedMinutes = dfa.MustCompile(`^ ?(?:` + oClock + `|` + hoursLong + `) ?(?:[yeи] |et )?(?:(\d\d)(?:$|\D)|(\d) ?[分분])`)
 
-	followsTime     = regexp.MustCompile(`^ ?(?:` + amOrPm + `|(?:` + oClock + `|utc|gmt|z)` + endOfWord + `|` + partOfDay + `)`)
-	followsHours    = regexp.MustCompile(`^ ?(?:` + hoursLong + `)` + endOfWord)
-	followsInitials = regexp.MustCompile(`^ ?(?:` + zoneNames + `)\b`)
+	followsTime     = dfa.MustCompile(`^ ?(?:` + amOrPm + `|(?:` + oClock + `|utc|gmt|z)` + endOfWord + `|` + partOfDay + `)`)
+	followsHours    = dfa.MustCompile(`^ ?(?:` + hoursLong + `)` + endOfWord)
+	followsInitials = dfa.MustCompile(`^ ?(?:` + zoneNames + `)\b`)
 
 	// precedesTime ends the text before a time of day, and precedesHours does if a word for hours follows the number.
-	precedesTime  = regexp.MustCompile(`(?:(?:^|[^\pL])(?:kl\.?|klo|kello|klokk[ae]n|klockan|alle|dalle|ore|a las?|[àá]s|godz\.?|godzinie|ora|saat|pukul|lúc)|ساعة|ساعت|בשעה|เวลา) ?$`)
-	precedesHours = regexp.MustCompile(`(?:^|[^\pL])(?:at|las|das|à|vers|dès|в|около|к|о|v|ve|vào) $`)
+	precedesTime  = dfa.MustCompile(`(?:(?:^|[^\pL])(?:kl\.?|klo|kello|klokk[ae]n|klockan|alle|dalle|ore|a las?|[àá]s|godz\.?|godzinie|ora|saat|pukul|lúc)|ساعة|ساعت|בשעה|เวลา) ?$`)
+	precedesHours = dfa.MustCompile(`(?:^|[^\pL])(?:at|las|das|à|vers|dès|в|около|к|о|v|ve|vào) $`)
 )
 
 // clockAt reads the time that begins with some digits, if one does.

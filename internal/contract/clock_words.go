@@ -2,6 +2,7 @@ package contract
 
 import (
 	"fmt"
+	"iter"
 	"regexp"
 	"strconv"
 	"strings"
@@ -84,26 +85,55 @@ var (
 	)
 )
 
-func figuresForWords(text string) string {
-	var out strings.Builder
-	out.Grow(len(text))
-	isNoLetter := func(r rune) bool { return !unicode.IsLetter(r) }
-	for text = minutesInWords.Replace(text); text != ""; {
-		end := strings.IndexFunc(text, isNoLetter)
-		switch end {
-		case -1:
-			end = len(text)
-		case 0:
-			_, end = utf8.DecodeRuneInString(text)
-		}
-		word := text[:end]
-		if figures, isKnown := clockWords[word]; isKnown {
-			word = figures
-		}
-		out.WriteString(word)
-		text = text[end:]
+// clockWordStarts has a bit for each length of a word in clockWords, by its first byte. It spares most words a look-up.
+var clockWordStarts = func() (lengths [256]uint32) {
+	for word := range clockWords {
+		lengths[word[0]] |= 1 << len(word)
 	}
-	return out.String()
+	return lengths
+}()
+
+func figuresForWords(text string) string {
+	if strings.Contains(text, "fifteen") || strings.Contains(text, "thirty") || strings.Contains(text, "forty-five") {
+		text = minutesInWords.Replace(text)
+	}
+	var out strings.Builder
+	written := 0
+	for start, end := range wordsIn(text, unicode.IsLetter) {
+		if clockWordStarts[text[start]]>>(end-start)&1 == 0 {
+			continue
+		}
+		if figures, isKnown := clockWords[text[start:end]]; isKnown {
+			out.WriteString(text[written:start])
+			out.WriteString(figures)
+			written = end
+		}
+	}
+	if written == 0 {
+		return text
+	}
+	return out.String() + text[written:]
+}
+
+// wordsIn yields the ends of each run of some characters, which must include the small letters of ASCII.
+func wordsIn(text string, isInWord func(rune) bool) iter.Seq2[int, int] {
+	return func(yield func(start, end int) bool) {
+		start := -1
+		for i, r := range text {
+			switch isIn := 'a' <= r && r <= 'z' || r != ' ' && isInWord(r); {
+			case isIn && start < 0:
+				start = i
+			case !isIn && start >= 0:
+				if !yield(start, i) {
+					return
+				}
+				start = -1
+			}
+		}
+		if start >= 0 {
+			yield(start, len(text))
+		}
+	}
 }
 
 // hanNumber finds an hour or its minutes. A lone 一時 or 一点 means "for a while" or "a little", unless a part of the day comes first.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"cel.dev/cel-go/common/types"
@@ -65,9 +66,22 @@ func (c Cues) In(line string) bool {
 		return true
 	}
 	line = strings.ToLower(line)
-	return figure.MatchString(line) && slices.ContainsFunc(figure.FindAllStringSubmatch(line, -1), func(match []string) bool {
+	return figure.MatchString(line) && c.mayHaveUnit(line) && slices.ContainsFunc(figure.FindAllStringSubmatch(line, -1), func(match []string) bool {
 		return match[3] == "" && slices.ContainsFunc(match[1:3], c.isUnit)
 	})
+}
+
+// endsFigure finds what may end a figure within a run of letters, so that its unit is not a whole word.
+var endsFigure = dfa.MustCompile(`[$€£]|thousand|illion|degrees|[a-z][%[:^ascii:]]`)
+
+// mayHaveUnit spares most lines the search for their figures, which takes fifty times as long.
+func (c Cues) mayHaveUnit(line string) bool {
+	for start, end := range wordsIn(line, func(r rune) bool { return r == '%' || unicode.IsLetter(r) }) {
+		if !strings.HasPrefix(line[end:], " ago") && c.isUnit(line[start:end]) {
+			return true
+		}
+	}
+	return endsFigure.MatchString(line)
 }
 
 func (c Cues) isUnit(word string) bool {

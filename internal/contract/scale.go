@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 )
 
 const withMultiplier = `Write it with its multiplier, as in "27.2 million" or "750 thousand".`
@@ -64,6 +66,9 @@ func isCellIn(page, passage string, zeros int) bool {
 var qualifiedFigure = regexp.MustCompile(`(\b(?:at least|at most|(?:more|less|fewer) than|nearly|almost) )?(?:us)?[$€£¥]?(\d+(?:,\d{3})*(?:\.\d+)?)` +
 	`( ?` + multipliers + `)?((?: [a-z]+)? (?:so far|and counting|or more)\b)?`)
 
+// qualifier is in every text in which a figure has a bound or a multiplier.
+var qualifier = dfa.MustCompile(`(at least|at most|(more|less|fewer) than|nearly|almost) (us)?[$€£¥]?\d|\d ?` + multipliers + `| (so far|and counting|or more)\b`)
+
 // CheckFigures doubts a plain number if a passage has that very figure only with a bound or a multiplier, as 180 for "at least 180 minutes".
 // It cannot be sure, and it knows only English. A figure that the passage lacks may have been worked out, and is not doubted.
 func (t *Template) CheckFigures(passage string, fields map[string]json.RawMessage) error {
@@ -84,6 +89,9 @@ func (t *Template) CheckFigures(passage string, fields map[string]json.RawMessag
 
 // qualifiedIn returns the words that qualify a figure in a text, or "" if the text lacks the figure or also has it plain.
 func (s *shape) qualifiedIn(text string, figure float64) (words string) {
+	if !qualifier.MatchString(text) {
+		return ""
+	}
 	inFull := amountsIn(strconv.FormatFloat(figure, 'f', -1, 64), s.zeros())[0]
 	for _, match := range qualifiedFigure.FindAllStringSubmatch(text, -1) {
 		digits, times, hasBound := match[2], match[3], match[1] != "" || match[5] != ""

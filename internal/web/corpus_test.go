@@ -1,6 +1,7 @@
 package web
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -57,7 +58,7 @@ var (
 	word       = regexp.MustCompile(`[\pL\pN_]+`)
 )
 
-func readFile(t *testing.T, folder, name string) []byte {
+func readFile(t testing.TB, folder, name string) []byte {
 	body, err := os.ReadFile(filepath.Join(folder, name))
 	if err != nil {
 		t.Fatal(err)
@@ -87,4 +88,29 @@ func runsOf(text string) (runs []string) {
 		runs = append(runs, strings.Join(words[:4], " "))
 	}
 	return runs
+}
+
+// BenchmarkNewsCorpus reads each of those pages once. It prints a sum of all that was read, which a change for speed must leave as it is.
+func BenchmarkNewsCorpus(b *testing.B) {
+	files, _ := filepath.Glob(filepath.Join(os.Getenv("TALLYHALL_NEWS"), "*.html.gz"))
+	if len(files) == 0 {
+		b.Skip("TALLYHALL_NEWS is not set")
+	}
+	var bodies [][]byte
+	sum := sha256.New()
+	for _, file := range files {
+		body, _, _ := unpack(readFile(b, "", file), "", 1<<30)
+		bodies = append(bodies, body)
+		for _, own := range []string{"", source.OwnArticle} {
+			json.NewEncoder(sum).Encode(Parse(source.Request{URL: "http://news.example/a", Own: own}, body, "text/html"))
+		}
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		for _, body := range bodies {
+			Parse(source.Request{URL: "http://news.example/a"}, body, "text/html; charset=utf-8")
+		}
+	}
+	b.ReportMetric(b.Elapsed().Seconds()*1000/float64(b.N*len(bodies)), "ms/page")
+	b.Logf("the sum of %d pages is %.8x", len(bodies), sum.Sum(nil))
 }

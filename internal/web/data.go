@@ -14,6 +14,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/web/article"
 	"github.com/tallyhall/tallyhall/internal/web/bound"
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
@@ -67,7 +68,7 @@ func jsonFeed(body []byte) (_ string, goesOn bool, _ error) {
 }
 
 var (
-	linesKind   = regexp.MustCompile(`ndjson|jsonl`)
+	linesKind   = dfa.MustCompile(`ndjson|jsonl`)
 	namesMember = regexp.MustCompile(`^\$(\.[^*]|\[\s*['"])`) // so the selector is not for a list
 )
 

@@ -7,28 +7,31 @@ import (
 	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/web/article"
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 const pageWords = `(?:page|paged|pg|pagenum|page_?no|seite|pagina|strona|sayfa)`
 
 var (
-	mayBePage   = regexp.MustCompile(`\D[12](\.\w+|/)?($|[&#?])`)
-	pageInQuery = regexp.MustCompile(`(?i)^` + pageWords + `$`)
-	namedPage   = regexp.MustCompile(`(?i)[-_/,]` + pageWords + `[-_/]?(\d{1,3})$`)
+	mayBePage   = dfa.MustCompile(`\D[12](\.\w+|/)?($|[&#?])`)
+	pageInQuery = dfa.MustCompile(`(?i)^` + pageWords + `$`)
+	namedPage   = dfa.MustCompile(`(?i)[-_/,]` + pageWords + `[-_/]?(\d{1,3})$`)
 	barePage    = regexp.MustCompile(`^[-_/,]p?2$`)
-	pathEnd     = regexp.MustCompile(`(/index)?\.[a-z]{3,5}$|/$`)
+	pathEnd     = dfa.MustCompile(`(/index)?\.[a-z]{3,5}$|/$`)
 )
 
 // otherPage returns a link to another page of the same article, or nil. That is its own address, but for a page's number.
 func otherPage(links []article.Link, own, base *url.URL) *url.URL {
-	stem, query, number := splitPage(own)
+	var stem, query, number string
 	resolved := 0
 	for _, l := range links {
 		if !l.IsNext && !l.IsPager && !(strings.ContainsAny(l.Address, "12") && mayBePage.MatchString(l.Address)) || resolved == maxResolved {
 			continue
 		}
-		resolved++
+		if resolved++; resolved == 1 {
+			stem, query, number = splitPage(own)
+		}
 		to := fetchable(base, l.Address)
 		if to == nil || source.SiteOf(to) != source.SiteOf(own) {
 			continue

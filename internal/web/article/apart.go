@@ -2,6 +2,7 @@ package article
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,6 +56,8 @@ func (s spacing) with(other spacing) spacing {
 	return spacing{s.gives | other.gives, s.takes | other.takes, s.important | other.important, s.mayGive | other.mayGive}
 }
 
+func (s spacing) mayBeGiven() ways { return s.gives | s.mayGive }
+
 func (s *spacing) declare(property, value string, isImportant bool) {
 	s.mayGive |= looksOf(property, value)
 	if stacks(property, value) {
@@ -75,7 +78,10 @@ func roomOf(property, value string) (set, given ways) {
 	if set == 0 || value == "" || property == "display" && value == "none" {
 		return 0, 0
 	}
-	lengths := strings.Fields(value)
+	lengths := make([]string, 0, 8)
+	for length := range strings.FieldsSeq(value) {
+		lengths = append(lengths, length)
+	}
 	roomIf := func(length string, side ways) ways {
 		if isSpeck(length) || strings.HasPrefix(length, "-") || noLength[length] {
 			return 0
@@ -99,7 +105,10 @@ func roomOf(property, value string) (set, given ways) {
 
 // looksOf returns the ways in which a declaration may set digits apart, though it surely leaves no room.
 func looksOf(property, value string) ways {
-	first, _, _ := strings.Cut(value, " ")
+	isMoved := func() bool {
+		first, _, _ := strings.Cut(value, " ")
+		return !isZero(first) && !noLength[first] && first != "baseline"
+	}
 	switch {
 	case strings.HasPrefix(property, "margin") && strings.Contains(value, "auto"):
 		return byAutoMargin
@@ -111,7 +120,7 @@ func looksOf(property, value string) ways {
 	case property == "display" && strings.HasPrefix(value, "inline"):
 		return asInline
 	case property == "font-size" && isSmaller(value), strings.HasPrefix(property, "flex-") && strings.Contains(value, "-reverse"),
-		movingProperties[property] && !isZero(first) && !noLength[first] && first != "baseline":
+		movingProperties[property] && isMoved():
 		return byLook
 	case property == "font-size" && !noLength[value] && value != "100%" && value != "1em":
 		return bySize
@@ -194,7 +203,8 @@ func (t *tree) contend(n *html.Node, s spacing, least, most rank) {
 		c = new(contest)
 		t.contests[n] = c
 	}
-	for i := range c {
+	for left := (s.gives | s.takes | s.mayGive) & (1<<wayCount - 1); left != 0; left &= left - 1 {
+		i := bits.TrailingZeros32(uint32(left))
 		way, more := ways(1)<<i, rank(0)
 		if s.important&way != 0 {
 			more = important
@@ -202,7 +212,7 @@ func (t *tree) contend(n *html.Node, s spacing, least, most rank) {
 		if s.gives&way != 0 && least > 0 {
 			c[i].given = max(c[i].given, least|more)
 		}
-		c[i].mayBeGiven = c[i].mayBeGiven || (s.gives|s.mayGive)&way != 0
+		c[i].mayBeGiven = c[i].mayBeGiven || s.mayBeGiven()&way != 0
 		if s.takes&way != 0 {
 			c[i].taken = max(c[i].taken, most|more)
 		}
@@ -210,9 +220,9 @@ func (t *tree) contend(n *html.Node, s spacing, least, most rank) {
 }
 
 // ranksOf returns the least and the most that one of a rule's selectors may have.
-func (m *matcher) ranksOf(selector string, isLayered bool) (least, most rank) {
+func ranksOf(chain []compound, isLayered bool) (least, most rank) {
 	const digit = 1 << 16
-	for _, c := range m.compile(selector) {
+	for _, c := range chain {
 		if c.tests == nil {
 			return 0, math.MaxUint64
 		}
@@ -236,9 +246,10 @@ func (t *tree) holdContests() {
 				continue
 			}
 			for selector := range splitOutsideBrackets(r.selectors, ",") {
-				least, most := m.ranksOf(selector, r.isLayered)
+				chain := m.compile(selector)
+				least, most := ranksOf(chain, r.isLayered)
 				m.hasGuessed, serial = false, serial+1
-				m.each(selector, func(n *html.Node) {
+				m.eachOf(chain, func(n *html.Node) {
 					if m.hasGuessed {
 						least, serial = 0, serial+1
 					}
@@ -286,6 +297,24 @@ func (t *tree) roomBy(n *html.Node, wanted ways) (found room) {
 		}
 	}
 	return found
+}
+
+// mayBeInGrid reports whether a style may make an element a cell, or its parent a grid. Many pages ask only
+// this, so it matches just the few rules that could, and holds no contests.
+func (t *tree) mayBeInGrid(n *html.Node) bool {
+	if t.gridded == nil {
+		t.gridded = map[*html.Node]ways{}
+		m := newMatcher(t)
+		for _, sheet := range t.applied {
+			for i := range sheet.rules {
+				if r := &sheet.rules[i]; r.room.mayBeGiven()&(byGrid|asCell) != 0 {
+					m.each(r.selectors, func(n *html.Node) { t.gridded[n] |= r.room.mayBeGiven() })
+				}
+			}
+		}
+	}
+	mayHave := func(n *html.Node) ways { return t.gridded[n] | t.inlineStyleOf(n).room.mayBeGiven() }
+	return mayHave(n.Parent)&byGrid != 0 || mayHave(n)&asCell != 0
 }
 
 // mayPart reports whether digits that touch may yet look like two figures. The parts of one run have one size.

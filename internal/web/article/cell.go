@@ -212,7 +212,7 @@ func (s *sifter) isBlankCell(n *html.Node) bool {
 	if after == nil || isUnlike(before) || isUnlike(after) || !isBlankBox(after) && !hasDigit(shortText(after)) && (before == nil || !hasDigit(shortText(before))) {
 		return false
 	}
-	return s.tree.roomBy(n.Parent, byGrid) != noRoom || s.tree.roomBy(n, asCell) != noRoom
+	return s.tree.mayBeInGrid(n)
 }
 
 // isFilledElsewhere looks in the first rows, and in those beside a cell's own. A box that is empty in all is an ornament.

@@ -2,10 +2,13 @@ package article
 
 import (
 	"fmt"
-	"regexp"
+	"iter"
+	"slices"
 	"strings"
 
 	"github.com/andybalholm/cascadia"
+
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 )
 
 const (
@@ -42,22 +45,26 @@ type test struct {
 	every, from int // of :nth-child(An+B of S)
 }
 
-// chainOf returns a selector's compounds, which are yet to be compiled.
-func chainOf(selector string) (chain []compound) {
-	combinator := byte(' ')
-	for text, separator := range splitOutsideBrackets(selector, " \t\n>+~") {
-		if text != "" {
-			chain, combinator = append(chain, compound{text: text, name: nameIn(text), combinator: combinator}), ' '
-		}
-		if separator > ' ' {
-			combinator = separator
+// compoundsOf yields a selector's compounds, which are yet to be compiled.
+func compoundsOf(selector string) iter.Seq[compound] {
+	return func(yield func(compound) bool) {
+		combinator := byte(' ')
+		for text, separator := range splitOutsideBrackets(selector, " \t\n>+~") {
+			if text != "" {
+				if !yield(compound{text: text, name: nameIn(text), combinator: combinator}) {
+					return
+				}
+				combinator = ' '
+			}
+			if separator > ' ' {
+				combinator = separator
+			}
 		}
 	}
-	return chain
 }
 
 // passingState finds those that, like :hover, no element is in until a visitor or a script acts.
-var passingState = regexp.MustCompile(`(^|[^:\\]):(popover-open|modal|(?:-webkit-|-moz-)?(?:full-?screen|autofill)|picture-in-picture|user-(?:in)?valid|` +
+var passingState = dfa.MustCompile(`(^|[^:\\]):(popover-open|modal|(?:-webkit-|-moz-)?(?:full-?screen|autofill)|picture-in-picture|user-(?:in)?valid|` +
 	`playing|seeking|buffering|stalled|target-(?:within|current)|active-view-transition|(?:state|active-view-transition-type)\([^()]*\))($|[^\w-])`)
 
 // compileCompound goes by what cascadia writes of a compound, and not by how the page spells it.
@@ -127,7 +134,7 @@ func pseudoTest(name, argument string, room int) (t test, isKnown bool) {
 	}
 	t.pseudoClass = name
 	for selector := range splitOutsideBrackets(argument, ",") {
-		chain := chainOf(selector)
+		chain := slices.Collect(compoundsOf(selector))
 		for i := range chain {
 			chain[i].tests = testsOf(chain[i].text, room-1)
 			if chain[i].tests == nil {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
 
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -48,15 +49,15 @@ const (
 )
 
 var (
-	pseudoElement = regexp.MustCompile(`(?i)::?(before|after)\s*(,|$)`)
-	onlyInUse     = regexp.MustCompile(`:(hover|focus|active)`)
+	pseudoElement = dfa.MustCompile(`(?i)::?(before|after)\s*(,|$)`)
+	onlyInUse     = dfa.MustCompile(`:(hover|focus|active)`)
 	contentPart   = regexp.MustCompile(`"((?:[^"\\]|\\.)*)"|'((?:[^'\\]|\\.)*)'|attr\( ?([\w-]+) ?\)|[\w-]+\([^)]*\)|/.*`)
 	cssString     = regexp.MustCompile(`"[^"]*"|'[^']*'`)
 	cssEscape     = regexp.MustCompile(`\\([[:xdigit:]]{1,6} ?|.)`)
 )
 
 // generated returns the content that a style shows, or "" if it has no say in that.
-func (s style) generated(onEveryScreen bool) string {
+func (s *style) generated(onEveryScreen bool) string {
 	switch {
 	case s.named&tickSign != 0 && strings.Contains(s.content, "var(") && !s.mayHide():
 		return maybe + `"✓"`
@@ -84,26 +85,25 @@ func (m *matcher) generate(r rule) {
 	if m.generated == nil {
 		m.generated = map[edge]generated{}
 	}
-	parts := contentPart.FindAllStringSubmatch(r.content, -1)
-	for _, part := range parts {
-		part[1] = cssEscape.ReplaceAllStringFunc(part[1]+part[2], unescape)
-	}
+	var parts [][]string      // once an element needs them, as few rules' do
 	var named, read signKinds // that it may draw, though its text is not known; that its variables may hold
 	if strings.Contains(r.content, "var(") {
 		read = m.signsReadBy(r.content)
 		named = quotedSigns(r.content) | read&^onlyInherited
 	}
 	for selector := range splitOutsideBrackets(r.selectors, ",") {
-		suffix := pseudoElement.FindStringSubmatch(selector)
-		if suffix == nil || onlyInUse.MatchString(selector) {
+		selector, isAfter, isPseudo := cutPseudoElement(selector)
+		if !isPseudo {
 			continue
 		}
-		selector = strings.TrimSuffix(selector, suffix[0])
 		if strings.TrimSpace(selector) != "" && strings.TrimRight(selector, " >+~") != selector {
 			selector += "*"
 		}
 		m.hasGuessed = false
 		m.each(selector, func(n *html.Node) {
+			if parts == nil {
+				parts = partsOf(r.content)
+			}
 			m.steps += len(parts) * (len(n.Attr) + maxContent/bytesInAStep)
 			var text string
 			for _, part := range parts {
@@ -111,7 +111,7 @@ func (m *matcher) generate(r rule) {
 					text += part[1] + value
 				}
 			}
-			at := edge{n, strings.EqualFold(suffix[1], "after")}
+			at := edge{n, isAfter}
 			other := m.generated[at]
 			if r.content == onlyApart {
 				other.isApart = true
@@ -141,6 +141,28 @@ func (m *matcher) generate(r rule) {
 			m.generated[at] = g
 		})
 	}
+}
+
+// partsOf returns the matches of contentPart, each with its string unescaped in its first group. It is never nil.
+func partsOf(content string) [][]string {
+	parts := append([][]string{}, contentPart.FindAllStringSubmatch(content, -1)...)
+	for _, part := range parts {
+		part[1] = cssEscape.ReplaceAllStringFunc(part[1]+part[2], unescape)
+	}
+	return parts
+}
+
+// cutPseudoElement returns the selector of the element to which another adds a ::before or an ::after, unless it does so only in use.
+func cutPseudoElement(selector string) (ofElement string, isAfter, isPseudo bool) {
+	if !pseudoElement.MatchString(selector) || onlyInUse.MatchString(selector) {
+		return "", false, false
+	}
+	from := 0
+	if !strings.Contains(selector, ",") { // It is then at the end, and the search need not try every place.
+		from = max(strings.LastIndexByte(selector, ':')-1, 0)
+	}
+	suffix := pseudoElement.Regexp.FindStringSubmatch(selector[from:])
+	return strings.TrimSuffix(selector, suffix[0]), strings.EqualFold(suffix[1], "after"), true
 }
 
 func unescape(escape string) string {

@@ -7,6 +7,8 @@ import (
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
+
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 )
 
 // A head is what a page says about itself, to programs.
@@ -22,7 +24,7 @@ type head struct {
 	scripts          bool
 }
 
-var notFree = regexp.MustCompile(`"isAccessibleForFree"\s*:\s*"?[Ff]alse`)
+var notFree = dfa.MustCompile(`"isAccessibleForFree"\s*:\s*"?[Ff]alse`)
 
 func (h *head) read(n *html.Node, around setting) {
 	switch n.DataAtom {
@@ -100,6 +102,9 @@ func sharedBytes(text, title string) (shared int) {
 func (o *outline) meritAsHeadline(l line, titles []string) (merit int) {
 	text := strings.ToLower(string(o.textOf(l)))
 	for _, title := range titles {
+		if mostShared := len(text) + 1; 5*mostShared < 2*len(title) {
+			continue
+		}
 		shared := sharedBytes(text, title)
 		// It must be most of a heading or all of another line, and more of the title than the site's name is.
 		if (shared >= len(text) || l.in&inHeading != 0 && 10*shared >= 7*len(text)) && 5*shared >= 2*len(title) {

@@ -1,7 +1,6 @@
 package article
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -9,6 +8,8 @@ import (
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
+
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 )
 
 // A joint is what goes between two texts whose figures would otherwise run together. Of several, the greatest counts.
@@ -70,8 +71,8 @@ func inlineTag(n *html.Node) atom.Atom {
 
 var (
 	faceAttributes = wordSet("style lang dir color face datetime cite")
-	wordProcessors = regexp.MustCompile(`^(o|w|st\d):`)
-	fraction       = regexp.MustCompile(`^\d{1,2}[/⁄]\d`)
+	wordProcessors = dfa.MustCompile(`^(o|w|st\d):`)
+	fraction       = dfa.MustCompile(`^\d{1,2}[/⁄]\d`)
 )
 
 func (s *sifter) cross(at edge, j joint, in setting) {

@@ -13,7 +13,7 @@ import (
 const maxSteps = 20_000_000
 
 // A step is the work of passing one node, or of going through so many bytes.
-const bytesInAStep = 32
+const bytesInAStep, stepsForAName = 32, 2
 
 // A matcher finds the elements that selectors may match. cascadia tests each element, and the
 // matcher walks between them, since cascadia's own walk cannot be stopped and a hostile selector makes it endless.
@@ -21,6 +21,7 @@ const bytesInAStep = 32
 // Invariant: what is not known not to match, for want of steps or of a pseudo-class, matches.
 type matcher struct {
 	*tree
+	chain      []compound // only room, for [matcher.compile]
 	steps      int
 	hasGuessed bool          // something was taken to match, untested
 	taken      map[name]bool // the names all of whose elements were, once the steps were spent
@@ -47,76 +48,42 @@ func (key name) mayBeOf(n *html.Node) bool {
 	return key.text == "" || key.text == n.Data
 }
 
-// keysOf yields an element's tag, its id and its classes.
-func keysOf(n *html.Node, yield func(name)) {
-	yield(name{0, n.Data})
-	if id := attribute(n, "id"); id != "" {
-		yield(name{'#', id})
-	}
-	for class := range strings.FieldsSeq(attribute(n, "class")) {
-		yield(name{'.', class})
-	}
-}
-
-// named returns the elements that have a name. A template asks for few names, which are searched for, and a sheet for many, so that all are sorted.
-func (t *tree) named(wanted name) []*html.Node {
-	const few = 16
-	found, isKnown := t.byName[wanted]
-	switch {
-	case isKnown || t.isIndexed:
-		return found
-	case len(t.byName) > few:
-		t.byName, t.isIndexed = map[name][]*html.Node{{}: t.elements}, true
-		for _, n := range t.elements {
-			keysOf(n, func(key name) { t.byName[key] = append(t.byName[key], n) })
-		}
-		return t.byName[wanted]
-	}
-	for _, n := range t.elements {
-		if !wanted.mayBeOf(n) {
-			continue
-		}
-		keysOf(n, func(key name) {
-			if key == wanted {
-				found = append(found, n)
-			}
-		})
-	}
-	t.byName[wanted] = found
-	return found
-}
-
 // each visits the elements that a list of selectors may match, some of them more than once.
 func (m *matcher) each(selectors string, visit func(*html.Node)) {
 	for selector := range splitOutsideBrackets(selectors, ",") {
-		chain := m.compile(selector)
-		if len(chain) == 0 {
-			continue
+		m.eachOf(m.compile(selector), visit)
+	}
+}
+
+func (m *matcher) eachOf(chain []compound, visit func(*html.Node)) {
+	if len(chain) == 0 {
+		return
+	}
+	subject := chain[len(chain)-1].name
+	if m.isSpent() {
+		if m.taken[subject] {
+			return
 		}
-		subject := chain[len(chain)-1].name
-		if m.isSpent() {
-			if m.taken[subject] {
-				continue
-			}
-			m.taken[subject] = true
-		}
-		for _, n := range m.named(subject) {
-			if m.matches(n, chain) || m.isSpent() {
-				m.hasGuessed = m.hasGuessed || m.isSpent()
-				visit(n)
-			}
+		m.taken[subject] = true
+	}
+	for _, n := range m.named(subject) {
+		if m.matches(n, chain) || m.isSpent() {
+			m.hasGuessed = m.hasGuessed || m.isSpent()
+			visit(n)
 		}
 	}
 }
 
-// compile returns nil for a selector that can match no element of the page.
+// compile returns nil for a selector that can match no element of the page. What it returns is good until it is called again.
 func (m *matcher) compile(selector string) []compound {
-	chain := chainOf(selector)
-	for _, c := range chain {
+	m.chain = m.chain[:0]
+	for c := range compoundsOf(selector) {
 		if len(m.named(c.name)) == 0 || strings.Contains(c.text, "::") {
 			return nil
 		}
+		m.chain = append(m.chain, c)
 	}
+	chain := m.chain
 	for i := range chain {
 		c := &chain[i]
 		inner := strings.Count(c.text, "(")
@@ -159,6 +126,9 @@ func nameIn(compound string) (n name) {
 
 // unescaped reads a name such as md\:hidden. One with a character's number in it is not plain.
 func unescaped(text string) (plain string, isPlain bool) {
+	if strings.IndexByte(text, '\\') < 0 {
+		return text, true
+	}
 	for i := 1; i < len(text); i++ {
 		if text[i-1] == '\\' && strings.IndexByte(hexDigits+`\`, text[i]) >= 0 {
 			return "", false
@@ -175,11 +145,12 @@ func (m *matcher) matches(n *html.Node, chain []compound) bool {
 	if m.isSpent() {
 		return true
 	}
+	if !last.name.mayBeOf(n) { // as with nearly all that a combinator leads to
+		m.steps += stepsForAName + len(n.Attr)/2
+		return false
+	}
 	if last.tests == nil {
 		m.steps += len(n.Attr) + maxHeadline/bytesInAStep
-		if !last.name.mayBeOf(n) {
-			return false
-		}
 		m.hasGuessed = true
 	}
 	for i := range last.tests {
@@ -216,12 +187,16 @@ func (m *matcher) across(n *html.Node, combinator byte) *html.Node {
 	}
 }
 
+// isInName has the bytes that never part a selector.
+var isInName = setOfBytes("-_0123456789abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ")
+
 // splitOutsideBrackets yields the pieces of a selector, each with the separator that ends it, or 0.
 func splitOutsideBrackets(selector, separators string) iter.Seq2[string, byte] {
 	return func(yield func(string, byte) bool) {
 		from, depth, quote := 0, 0, byte(0)
 		for i := 0; i < len(selector); i++ {
 			switch c := selector[i]; {
+			case isInName[c]:
 			case c == '\\':
 				digits := len(selector[i+1:]) - len(strings.TrimLeft(selector[i+1:], hexDigits))
 				i += digits

@@ -6,8 +6,8 @@ import "strings"
 type memos struct {
 	sheets    memo[Sheet]
 	compounds memo[compiled]
-	names     memo[names] // by an id or a list of classes
-	styles    memo[style] // by an inline style
+	names     memo[names]  // by an id or a list of classes
+	styles    memo[*style] // by an inline style
 }
 
 // A memo holds what a pure function made of some texts. When it is full it forgets them all.

@@ -65,6 +65,13 @@ func find(s string, from int, wanted string) int {
 	return len(s)
 }
 
+func findByte(s string, from int, wanted byte) int {
+	if i := strings.IndexByte(s[from:], wanted); i >= 0 {
+		return from + i
+	}
+	return len(s)
+}
+
 // beginsWith takes a prefix in lower case, and finds it in any.
 func beginsWith(s, prefix string) bool {
 	for i := range len(prefix) {
@@ -89,7 +96,7 @@ func beginsTag(s string) bool {
 }
 
 func endOfText(s string) int {
-	for i := find(s, 0, "<"); i+1 < len(s); i = find(s, i+1, "<") {
+	for i := findByte(s, 0, '<'); i+1 < len(s); i = findByte(s, i+1, '<') {
 		if beginsTag(s[i:]) || s[i+1] == '!' || s[i+1] == '?' {
 			return i
 		}
@@ -99,7 +106,7 @@ func endOfText(s string) int {
 
 func endOfComment(s string) int {
 	const start = len("<!--")
-	for i := find(s, start, ">"); i < len(s); i = find(s, i+1, ">") {
+	for i := findByte(s, start, '>'); i < len(s); i = findByte(s, i+1, '>') {
 		if strings.HasSuffix(s[:i], "--") || strings.HasSuffix(s[start:i], "--!") {
 			return i + 1
 		}
@@ -133,7 +140,7 @@ func endOfRawText(s, element string) int {
 // endOfScript passes over the end tag of a script that this one spells out between <!-- and -->.
 func endOfScript(s string) int {
 	commentEnd, arrow, isNested := 0, 0, false
-	for i := find(s, 0, "<"); i < len(s); i = find(s, i+1, "<") {
+	for i := findByte(s, 0, '<'); i < len(s); i = findByte(s, i+1, '<') {
 		isInComment := i < commentEnd
 		isNested = isNested && isInComment
 		switch {

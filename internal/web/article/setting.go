@@ -1,7 +1,6 @@
 package article
 
 import (
-	"bytes"
 	"strings"
 
 	"golang.org/x/net/html"
@@ -99,19 +98,7 @@ type extras struct {
 	label                         label  // the most that one of those says
 }
 
-// names is what an id, or a list of classes, says.
-type names struct {
-	setting setting
-	hash    uint64
-	label   label
-}
-
-func namesOf(text string) names {
-	written := []byte(text)
-	return names{settingOfNames(written), hashNames(written), labelOf(written)}
-}
-
-func settingOfStyle(style style) setting {
+func settingOfStyle(style *style) setting {
 	switch {
 	case style.absent || style.struck:
 		return removed | style.marks()&absent
@@ -315,38 +302,3 @@ var (
 	// shownWhenWide finds the classes that undo "hidden" on all but a phone.
 	shownWhenWide = dfa.MustCompile(`\b(sm|md|lg|2?xl|min-\[[^\]\s]*\])[:-](block|flex|grid|inline|table)`)
 )
-
-// settingOfNames judges an id, or a list of classes, by the whole words in them, so
-// that "top-ad" and "commentList" count, and "headline" and "commentary" do not.
-func settingOfNames(names []byte) (own setting) {
-	hidden := setting(0)
-	for name := range bytes.FieldsSeq(names) {
-		hidden |= hiddenNames[string(name)]
-		own |= settingOfName(name)
-	}
-	if hidden != 0 && !shownWhenWide.Match(names) {
-		return own | hidden
-	}
-	return own
-}
-
-func settingOfName(name []byte) (own setting) {
-	name, _, _ = bytes.Cut(name, []byte("--")) // What follows, as in "section--ads", only describes.
-	var buffer [maxWord]byte
-	isEditors := false
-	for word, rest := nextWord(name, &buffer); len(word) > 0; word, rest = nextWord(rest, &buffer) {
-		if describingWords[string(word)] {
-			return 0
-		}
-		isEditors = isEditors || editorWords[string(word)]
-		if isEditors && settingOfWord[string(word)] == comments {
-			own |= doubted
-			continue
-		}
-		own |= settingOfWord[string(word)]
-	}
-	if bytes.Contains(name, []byte("embed")) {
-		return own &^ (clutter | advert) // A "social-embed" is quoted by the article.
-	}
-	return own
-}

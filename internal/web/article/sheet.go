@@ -63,7 +63,7 @@ const maxNested = 256
 func ParseSheet(text string) (s Sheet) {
 	open := []block{{applies: true}}
 	closeBlock := func() {
-		closed := open[len(open)-1]
+		closed := &open[len(open)-1]
 		open = open[:max(len(open)-1, 1)]
 		if content := closed.style.generated(closed.applies); content != "" && len(closed.selectors) <= maxGenerating && pseudoElement.MatchString(closed.selectors) {
 			s.rules = append(s.rules, rule{selectors: closed.selectors, content: content})
@@ -118,7 +118,15 @@ func ParseSheet(text string) (s Sheet) {
 func statements(text string) iter.Seq2[[]byte, css.TokenType] {
 	return func(yield func([]byte, css.TokenType) bool) {
 		var statement []byte
-		for tokens := css.NewLexer(parse.NewInputString(text)); ; {
+		input := parse.NewInputString(text)
+		for tokens, isNew := css.NewLexer(input), true; ; {
+			if isNew {
+				var size int
+				statement, size = plainStatement(statement, text[input.Offset():])
+				input.Move(size)
+				input.Skip()
+				isNew = false
+			}
 			switch token, data := tokens.Next(); token {
 			case css.CommentToken, css.CDOToken, css.CDCToken:
 			case css.WhitespaceToken:
@@ -127,7 +135,7 @@ func statements(text string) iter.Seq2[[]byte, css.TokenType] {
 				if !yield(bytes.TrimSpace(statement), token) || token == css.ErrorToken {
 					return
 				}
-				statement = statement[:0]
+				statement, isNew = statement[:0], true
 			default:
 				statement = append(statement, data...)
 			}
@@ -135,8 +143,33 @@ func statements(text string) iter.Seq2[[]byte, css.TokenType] {
 	}
 }
 
+var stopsPlainCSS = setOfBytes("{};\"'\\/<>(\x00 \t\n\r\f")
+
+// plainStatement copies the statement that a text begins with, and says how long that was. Few need
+// a lexer: those with a string, an escape, an address or a comment. Of those it copies nothing.
+func plainStatement(out []byte, text string) (_ []byte, size int) {
+	from := 0
+	for i := 0; i < len(text); i++ {
+		c := text[i]
+		if !stopsPlainCSS[c] {
+			continue
+		}
+		switch {
+		case c == '{' || c == '}' || c == ';':
+			return append(out, text[from:i]...), i
+		case kindOfByte[c]&space != 0:
+			out, from = append(append(out, text[from:i]...), ' '), skipSpaces(text, i)
+			i = from - 1
+		case c == '>' && !strings.HasSuffix(text[:i], "--"), c == '/' && !strings.HasPrefix(text[i:], "/*"), c == '(' && !beginsWith(text[max(i-len("url"), 0):], "url("):
+		default:
+			return out[:0], 0
+		}
+	}
+	return append(out, text[from:]...), len(text)
+}
+
 // open returns a block within this one, given what stands before its brace.
-func (b block) open(prelude string) block {
+func (b *block) open(prelude string) block {
 	if !strings.HasPrefix(prelude, "@") {
 		return block{selectors: nested(b.selectors, prelude), applies: b.applies, isLayered: b.isLayered}
 	}
@@ -211,7 +244,8 @@ type style struct {
 	reshapes           bool // it sets more than a colour or a face
 }
 
-func inlineStyle(text string) (s style) {
+func inlineStyle(text string) *style {
+	s := new(style)
 	for declaration := range statements(text) {
 		s.declare(declaration)
 	}
@@ -238,76 +272,76 @@ func (s *style) declare(declaration []byte) {
 	lowerInPlace(declaration)
 	property, text, _ := bytes.Cut(declaration, []byte(":"))
 	text, _, isImportant := bytes.Cut(text, []byte("!"))
-	value := func() string { return string(bytes.TrimSpace(text)) }
+	name, value := borrowed(bytes.TrimSpace(property)), borrowed(bytes.TrimSpace(text))
 	hides := false
-	switch string(bytes.TrimPrefix(bytes.TrimSpace(property), []byte("-webkit-"))) {
+	switch strings.TrimPrefix(name, "-webkit-") {
 	case "display":
-		s.absent, s.displayed = value() == "none", value() != "none"
+		s.absent, s.displayed = value == "none", value != "none"
 		hides, s.forced = s.absent, !s.absent && isImportant
-		if value() == "block" || value() == "flex" || value() == "grid" {
+		if value == "block" || value == "flex" || value == "grid" {
 			s.isApart = true
 		}
 	case "position", "float":
-		s.isApart = s.isApart || value() != "relative" && value() != "none"
+		s.isApart = s.isApart || value != "relative" && value != "none"
 	case "vertical-align":
-		if value() == "super" {
+		if value == "super" {
 			s.layout |= raised
 		}
 	case "white-space":
-		if value() == "pre" || value() == "pre-wrap" || value() == "break-spaces" {
+		if value == "pre" || value == "pre-wrap" || value == "break-spaces" {
 			s.layout |= spaced
-		} else if value() == "pre-line" {
+		} else if value == "pre-line" {
 			s.layout |= lined
 		}
 	case "counter-reset", "counter-set":
-		s.counts = counterValue.MatchString(value())
-		if s.counts && strings.Contains(value(), "list-item") {
+		s.counts = counterValue.MatchString(value)
+		if s.counts && strings.Contains(value, "list-item") {
 			s.layout |= recounted
 		}
 	case "list-style", "list-style-type":
-		if strings.HasPrefix(value(), "none") || strings.HasPrefix(value(), "disc") {
+		if strings.HasPrefix(value, "none") || strings.HasPrefix(value, "disc") {
 			s.layout |= unlisted
-		} else if quotedSigns(value())&tickSign != 0 {
+		} else if quotedSigns(value)&tickSign != 0 {
 			s.layout |= ticked
 		}
 	case "text-decoration", "text-decoration-line":
-		s.struck = strings.Contains(value(), "line-through")
+		s.struck = strings.Contains(value, "line-through")
 		hides = s.struck
 	case "visibility", "content-visibility":
-		hides = value() == "hidden" || value() == "collapse"
-		if value() == "collapse" {
+		hides = value == "hidden" || value == "collapse"
+		if value == "collapse" {
 			s.layout |= collapsed
 		}
 	case "opacity", "max-height", "scale":
-		hides = isZero(value())
+		hides = isZero(value)
 	case "font-family":
-		s.layout |= settingOfFont(value())
+		s.layout |= settingOfFont(value)
 	case "font-size":
-		s.size |= markOfSize(value())
+		s.size |= markOfSize(value)
 	case "font":
-		s.size |= markOfFont(value())
+		s.size |= markOfFont(value)
 	case "color", "text-fill-color":
-		s.colour = strings.ReplaceAll(value(), " ", "")
+		s.colour = strings.Clone(strings.ReplaceAll(value, " ", ""))
 		hides = transparent.MatchString(s.colour)
 	case "background", "background-color":
-		s.background = strings.ReplaceAll(value(), " ", "")
+		s.background = strings.Clone(strings.ReplaceAll(value, " ", ""))
 	case "height", "width", "max-width":
-		s.flat = s.flat || isSpeck(value())
+		s.flat = s.flat || isSpeck(value)
 	case "padding-top", "padding-bottom":
-		s.padded = s.padded || strings.HasSuffix(value(), "%")
+		s.padded = s.padded || strings.HasSuffix(value, "%")
 	case "overflow", "overflow-x", "overflow-y":
-		s.cropped = value() == "hidden" || value() == "clip"
+		s.cropped = value == "hidden" || value == "clip"
 	case "clip", "clip-path", "transform", "filter":
-		hides = vanishing[punctuation.Replace(value())]
+		hides = vanishing[punctuation.Replace(value)]
 	case "left", "right", "top", "text-indent", "margin-left":
-		hides = isFarOff(value())
+		hides = isFarOff(value)
 	}
 	s.faint = s.faint || hides
-	s.room.declare(string(bytes.TrimSpace(property)), value(), isImportant)
-	if bytes.HasPrefix(property, []byte("margin")) || bytes.HasPrefix(property, []byte("padding")) || widths[string(bytes.TrimSpace(property))] {
-		s.isApart = s.isApart || !isSpeck(value())
+	s.room.declare(name, value, isImportant)
+	if bytes.HasPrefix(property, []byte("margin")) || bytes.HasPrefix(property, []byte("padding")) || widths[name] {
+		s.isApart = s.isApart || !isSpeck(value)
 	}
-	s.reshapes = s.reshapes || len(text) > 0 && !faceProperties[string(bytes.TrimSpace(property))] && !bytes.HasPrefix(property, []byte("mso-"))
+	s.reshapes = s.reshapes || len(text) > 0 && !faceProperties[name] && !bytes.HasPrefix(property, []byte("mso-"))
 }
 
 var (
@@ -324,7 +358,7 @@ func settingOfFont(families string) setting {
 	return 0
 }
 
-func (s style) marks() (marks setting) {
+func (s *style) marks() (marks setting) {
 	marks = s.layout
 	if s.absent {
 		marks |= absent
@@ -341,7 +375,7 @@ func (s style) marks() (marks setting) {
 	return marks
 }
 
-func (s style) mayHide() bool {
+func (s *style) mayHide() bool {
 	isCroppedAway := s.flat && s.cropped && !s.padded
 	blendsIn := s.colour == s.background && s.colour != "" && !noColour[s.colour]
 	return s.faint || isCroppedAway || blendsIn

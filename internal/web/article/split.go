@@ -34,15 +34,6 @@ func (s shape) with(tag atom.Atom, names uint64) shape {
 	return shape(maphash.Comparable(nameSeed, [...]uint64{uint64(s), uint64(tag), names}))
 }
 
-// hashNames leaves out digits, by which boxes of one kind are numbered.
-func hashNames(names []byte) (hash uint64) {
-	var buffer [maxWord]byte
-	for word, rest := nextWord(names, &buffer); len(word) > 0; word, rest = nextWord(rest, &buffer) {
-		hash += maphash.Bytes(nameSeed, word)
-	}
-	return hash
-}
-
 // A label is what a box's names say of the prose in it.
 type label uint8
 
@@ -66,25 +57,6 @@ var (
 	ownBoxes     = wordSet("article story article-main post-entry") // A reader's post may be "post" or "entry", but not these.
 )
 
-func labelOf(names []byte) (l label) {
-	for name := range bytes.FieldsSeq(names) {
-		name = withoutHash(name)
-		switch isText := anyWord(name, textWords) && onlyWords(name, plainWords); {
-		case isText && anyWord(name, articleWords), endsAsArticleText(name), wholeNames[string(name)]:
-			return articleText
-		case anyWord(name, summaryWords):
-			l = summary
-		case bytes.Equal(name, []byte("twitter-tweet")):
-			l = max(l, quotation)
-		case isText, ownBoxes[string(bytes.ToLower(name))]:
-			l = max(l, someText)
-		default:
-			l = max(l, unknownName)
-		}
-	}
-	return l
-}
-
 // withoutHash drops what CSS modules add to a name, as in "Article_body__60Liu".
 func withoutHash(name []byte) []byte {
 	const hashSize = 5
@@ -94,16 +66,6 @@ func withoutHash(name []byte) []byte {
 		return stem
 	}
 	return name
-}
-
-// endsAsArticleText allows for a site's own prefix, as in "times__article-body". A name's last words say what it is.
-func endsAsArticleText(name []byte) bool {
-	var buffer [maxWord]byte
-	followsArticle, ends := false, false
-	for word, rest := nextWord(name, &buffer); len(word) > 0; word, rest = nextWord(rest, &buffer) {
-		followsArticle, ends = articleWords[string(word)], followsArticle && textWords[string(word)]
-	}
-	return ends && settingOfName(name) == 0
 }
 
 // split parts the lines that are surely an article's from those in boxes of another shape, or beyond its own part.

@@ -12,9 +12,11 @@ func (t *tree) markStyled(sheets []Sheet) {
 	hiding, laying, seen := newMatcher(t), newMatcher(t), map[rule]bool{}
 	for _, sheet := range sheets {
 		for _, r := range sheet.rules {
+			if r.marks&^onDemand == 0 && r.content == "" || seen[r] {
+				continue
+			}
 			mark := func(n *html.Node) { t.marks[n] |= r.marks &^ onDemand }
 			switch {
-			case seen[r], r.marks&^onDemand == 0 && r.content == "":
 			case r.content != "":
 				laying.generate(r)
 			case r.marks&^(layout|onDemand) == 0:
@@ -47,8 +49,14 @@ func (t *tree) markByRules(wanted setting, onlySure bool) {
 	}
 }
 
-func (t *tree) inlineStyleOf(n *html.Node) style {
-	return t.styles.get(attribute(n, "style"), inlineStyle)
+var noStyle = new(style)
+
+// inlineStyleOf returns what nobody may change.
+func (t *tree) inlineStyleOf(n *html.Node) *style {
+	if text := attribute(n, "style"); text != "" {
+		return t.styles.get(text, inlineStyle)
+	}
+	return noStyle
 }
 
 // markDisplayed looks for rules that give room back, if a table's columns or a list's numbers depend on that.

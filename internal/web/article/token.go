@@ -49,9 +49,9 @@ func (z *tokenizer) next() token {
 	case strings.HasPrefix(s, "<!--"):
 		return token{kind: html.CommentToken, raw: z.take(endOfComment(s))}
 	case beginsWith(s, "<!doctype"):
-		return token{kind: html.DoctypeToken, raw: z.take(find(s, 0, ">") + 1)}
+		return token{kind: html.DoctypeToken, raw: z.take(findByte(s, 0, '>') + 1)}
 	}
-	return token{kind: html.CommentToken, raw: z.take(find(s, 0, ">") + 1)}
+	return token{kind: html.CommentToken, raw: z.take(findByte(s, 0, '>') + 1)}
 }
 
 func (z *tokenizer) take(most int) (raw string) {
@@ -110,7 +110,7 @@ func attributeAt(s string, start int) (key, value string, end int) {
 	}
 	i = skipSpaces(s, i+1)
 	if i < len(s) && kindOfByte[s[i]] == quote {
-		end = find(s, i+1, s[i:i+1])
+		end = findByte(s, i+1, s[i])
 		return key, s[i+1 : end], min(end+1, len(s))
 	}
 	end = skipTo(s, i, space|closer)
@@ -150,16 +150,20 @@ func keyOf(written string) string {
 }
 
 func valueOf(written string) string {
-	if skipTo(written, 0, ampersand|null|carriageReturn) == len(written) {
+	const short = 32 // bytes, beyond which three searches are quicker than one pass
+	if len(written) <= short && skipTo(written, 0, ampersand|null|carriageReturn) == len(written) {
 		return written
 	}
-	if skipTo(written, 0, null|carriageReturn) < len(written) {
+	if strings.IndexByte(written, 0) >= 0 || strings.IndexByte(written, '\r') >= 0 {
 		written = plainBytes.Replace(written)
+	}
+	if strings.IndexByte(written, '&') < 0 {
+		return written
 	}
 	var value strings.Builder
 	value.Grow(len(written))
 	for written != "" {
-		end := find(written, 1, "&")
+		end := findByte(written, 1, '&')
 		meaning, rest := cutReference(written[:end])
 		value.WriteString(meaning)
 		value.WriteString(rest)

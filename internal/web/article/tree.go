@@ -20,6 +20,8 @@ type tree struct {
 	applied  []Sheet
 	contests map[*html.Node]*contest // nil until a figure depends on them
 
+	gridded map[*html.Node]ways // see [tree.mayBeInGrid]
+
 	root, body *html.Node
 	elements   []*html.Node // in the order in which they were sent
 	cut        bool         // it was too deep or too wide to read to its end
@@ -32,9 +34,8 @@ type tree struct {
 	sizedBy   map[*html.Node]uint64 // a hash of the selectors that give an element a font size
 	variables map[string]signKinds  // see [tree.signsReadBy]
 
-	byName    map[name][]*html.Node // of the names that selectors have needed
-	isIndexed bool                  // byName has all of them
-	inert     map[*html.Node]bool   // see [tree.isInert]
+	index
+	inert map[*html.Node]bool // see [tree.isInert]
 
 	memos
 
@@ -49,7 +50,7 @@ func (t *tree) release() {
 	clear(t.nodes)
 	clear(t.attributes)
 	clear(t.elements)
-	*t = tree{nodes: t.nodes[:0], attributes: t.attributes[:0], memos: t.memos, elements: t.elements[:0]}
+	*t = tree{nodes: t.nodes[:0], attributes: t.attributes[:0], memos: t.memos, index: t.index.emptied(), elements: t.elements[:0]}
 	trees.Put(t)
 }
 
@@ -59,13 +60,16 @@ type treeBuilder struct {
 	unended bool // it began as a whole page, whose end has not come
 }
 
+// borrowed returns some bytes as a string, with no copy. Neither it nor a part of it may be kept once they change.
+func borrowed(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
+
 // treeOf makes no copy of a page, which must not change while the tree or any text of it is in use.
 func treeOf(page []byte) *tree {
 	b := &treeBuilder{tree: trees.Get().(*tree)}
 	b.marks, b.inert = map[*html.Node]setting{}, map[*html.Node]bool{}
 	b.open = []*html.Node{{Type: html.DocumentNode}}
 	b.root = b.push(atom.Html, "html")
-	tokens := tokenizer{unread: unsafe.String(unsafe.SliceData(page), len(page)), attributes: b.attributes}
+	tokens := tokenizer{unread: borrowed(page), attributes: b.attributes}
 	next := tokens.next()
 	for ; next.kind != html.ErrorToken && len(b.open) <= bound.MaxDepth; next = tokens.next() {
 		switch next.kind {
@@ -80,7 +84,6 @@ func treeOf(page []byte) *tree {
 		}
 	}
 	b.attributes, b.cut = tokens.attributes, next.kind != html.ErrorToken || tokens.isTooWide
-	b.byName = map[name][]*html.Node{{}: b.elements}
 	b.stopsShort = !b.cut && b.unended && slices.ContainsFunc(b.open, needsEndTag)
 	return b.tree
 }

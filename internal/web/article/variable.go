@@ -35,7 +35,7 @@ func (t *tree) signsReadBy(value string) (kinds signKinds) {
 func (t *tree) isUnused(v variable) bool {
 	isMissing := func(c compound) bool { return c.name.kind == '.' && len(t.named(c.name)) == 0 }
 	for selector := range splitOutsideBrackets(v.selectors, ",") {
-		if !slices.ContainsFunc(chainOf(selector), isMissing) {
+		if !slices.ContainsFunc(slices.Collect(compoundsOf(selector)), isMissing) {
 			return false
 		}
 	}

@@ -18,7 +18,8 @@ import (
 // maxStates bounds what hostile texts can make an automaton hold. A text that needs more is left to package regexp.
 const maxStates = 4096
 
-// A Regexp is a [regexp.Regexp] with a quicker Match and MatchString, which give the same answers. It is safe for concurrent use.
+// A Regexp is a [regexp.Regexp] that is quicker to say whether a text matches, and to find nothing in one that does not. It gives the same answers.
+// It is safe for concurrent use.
 type Regexp struct {
 	*regexp.Regexp
 	automaton func() *automaton
@@ -43,6 +44,30 @@ func (r *Regexp) MatchString(text string) bool {
 		return last.matches
 	}
 	return r.Regexp.MatchString(text)
+}
+
+// FindStringSubmatch returns the first match with its groups, or nil.
+func (r *Regexp) FindStringSubmatch(text string) []string {
+	if !r.MatchString(text) {
+		return nil
+	}
+	return r.Regexp.FindStringSubmatch(text)
+}
+
+// FindStringIndex returns the ends of the first match, or nil.
+func (r *Regexp) FindStringIndex(text string) []int {
+	if !r.MatchString(text) {
+		return nil
+	}
+	return r.Regexp.FindStringIndex(text)
+}
+
+// ReplaceAllString returns a text with each match replaced.
+func (r *Regexp) ReplaceAllString(text, with string) string {
+	if !r.MatchString(text) {
+		return text
+	}
+	return r.Regexp.ReplaceAllString(text, with)
 }
 
 type automaton struct {

@@ -3,6 +3,7 @@ package dfa
 import (
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -19,6 +20,10 @@ func drawn(random *rand.Rand, pieces []string, most int) string {
 func compare(t *testing.T, r *Regexp, text string) {
 	if want := r.Regexp.MatchString(text); r.MatchString(text) != want || r.Match([]byte(text)) != want {
 		t.Errorf("%q in %q: want %v", r, text, want)
+	}
+	isAlike := slices.Equal(r.FindStringSubmatch(text), r.Regexp.FindStringSubmatch(text)) && slices.Equal(r.FindStringIndex(text), r.Regexp.FindStringIndex(text))
+	if !isAlike || r.ReplaceAllString(text, "<$0>") != r.Regexp.ReplaceAllString(text, "<$0>") {
+		t.Errorf("%q finds other matches in %q", r, text)
 	}
 }
 

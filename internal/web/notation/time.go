@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/web/dfa"
 )
 
 // An Order says where a date of figures alone has its day, month and year, as "DMY" does.
@@ -80,10 +82,10 @@ func (o Order) Time(text string) (_ time.Time, fixed bool, err error) {
 }
 
 var (
-	endOfDay = regexp.MustCompile(`[T ]24:00(:00(\.0+)?)?($|[Z+ -])|T2400(00)?($|[Z+-])`)
-	hour     = regexp.MustCompile(`:|\d{8}T?\d{4}`)
+	endOfDay = dfa.MustCompile(`[T ]24:00(:00(\.0+)?)?($|[Z+ -])|T2400(00)?($|[Z+-])`)
+	hour     = dfa.MustCompile(`:|\d{8}T?\d{4}`)
 	zoneName = regexp.MustCompile(`:\d\d( [AP]M)? [A-Z]{3,4}$`)
-	mailTime = regexp.MustCompile(`^((?:\w{3}, )?\d\d? \w{3} \d{4} [\d:]+ )([A-Z]{2,3})$`)
+	mailTime = dfa.MustCompile(`^((?:\w{3}, )?\d\d? \w{3} \d{4} [\d:]+ )([A-Z]{2,3})$`)
 
 	// mailZones have one meaning in the form of mail and RSS (RFC 5322, 4.3).
 	mailZones = map[string]string{"UT": "+0000", "EDT": "-0400", "EST": "-0500", "CDT": "-0500", "CST": "-0600", "MDT": "-0600", "MST": "-0700", "PDT": "-0700", "PST": "-0800"}

@@ -143,7 +143,7 @@ func TestUnderTheExamplesAPageTakesOneCall(t *testing.T) {
 	}
 }
 
-func firstCaseOf(t *testing.T, example string) *contract.Case {
+func firstCaseOf(t testing.TB, example string) *contract.Case {
 	template, badTemplate := contract.Parse(examples.Source(example))
 	file, badFile := os.ReadFile("../../../../examples/cases/" + example + ".yaml")
 	cases, badCases := trial.ParseCases(file)
