@@ -108,7 +108,8 @@ func found(t *testing.T) (_ founders, step string) {
 	f.run(charter+strings.Join(cards[:3], " "), "error: 4 to 4096 validators, not 3")
 	f.run(charter+strings.Join(cards, " ")+" "+cards[0], "error: the cards of ada and ada have the same name")
 	f.run(charter+strings.Join(cards, " ")+" ada/settings.json", "error: not a validator's card")
-	step = "found step shared --charter " + f.run(charter+strings.Join(cards, " "), "") + " --dir "
+	_, id, _ := strings.Cut(f.run(charter+strings.Join(cards, " "), "Warning: All answers stop while the provider of the model family family-0"), "\n")
+	step = "found step shared --charter " + id + " --dir "
 	f.run("found step shared --charter 1234 --dir ada", "error: not the one that you agreed to")
 
 	f.run(step+"liar", "deal")

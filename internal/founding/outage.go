@@ -39,11 +39,8 @@ func outageWarning(members []hall.Member) string {
 	if len(sizes) == 2 {
 		needs += " and two families"
 	}
-	// The advice leaves over two thirds, which the strictest contracts need.
-	cure := "Only a network of four or more can be sure to do without one of its validators. Give each"
-	if most := ballot.Liars(among); most > 0 {
-		cure = fmt.Sprintf("To prevent that, use at least %d families, and give none more than %d of the validators. Or else give each", (among+most-1)/most, most)
-	}
-	return fmt.Sprintf("All answers stop while the provider of the model family %s is down, since an answer needs %s. %s a fallback at another provider.",
-		strings.Join(fatal, " or "), needs, cure)
+	most := ballot.Liars(among) // which leaves the two thirds that the strictest contracts need
+	return fmt.Sprintf("All answers stop while the provider of the model family %s is down, since an answer needs %s. "+
+		"To prevent that, use at least %d families, and give none more than %d of the validators. Or else give each a fallback at another provider.",
+		strings.Join(fatal, " or "), needs, (among+most-1)/max(most, 1), most)
 }

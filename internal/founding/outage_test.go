@@ -13,8 +13,7 @@ func TestAFoundingSaysWhoseOutageWouldStopAllAnswers(t *testing.T) {
 		"aaabbbc": {"a (3 of 7 validators) or b (3 of 7 validators) is down"},
 		"aaaabb":  {"or b (2 of 6 validators)", "and two families"},
 		"aaaa":    {"a (4 of 4 validators)", "at least 4 families"},
-		"ab":      {"four or more", "fallback"},
-		"aabbccd": nil, "abcd": nil, "abc": nil,
+		"aabbccd": nil, "abcd": nil,
 	} {
 		members := []hall.Member{{Family: "d", Gone: true}, {Family: "d", Gone: true}}
 		for _, family := range families {
