@@ -21,6 +21,7 @@ var roundConstants = func() (constants [64]uint32) {
 }()
 
 // compress takes one or more whole blocks.
-//
+func compress(s *state, blocks []byte) { compressWith(&roundConstants, s, blocks) }
+
 //go:noescape
-func compress(s *state, blocks []byte)
+func compressWith(constants *[64]uint32, s *state, blocks []byte)

@@ -32,12 +32,12 @@ GLOBL bigEndian<>(SB), RODATA|NOPTR, $16
 	SCHEDULE(place+2, X5, X6, X3, X4) \
 	SCHEDULE(place+3, X6, X3, X4, X5)
 
-// func compress(s *state, blocks []byte)
-TEXT ·compress(SB), NOSPLIT, $0-32
-	MOVQ  s+0(FP), DI
-	MOVQ  blocks_base+8(FP), SI
-	MOVQ  blocks_len+16(FP), CX
-	LEAQ  ·roundConstants(SB), AX
+// func compressWith(constants *[64]uint32, s *state, blocks []byte)
+TEXT ·compressWith(SB), NOSPLIT, $0-40
+	MOVQ  constants+0(FP), AX
+	MOVQ  s+8(FP), DI
+	MOVQ  blocks_base+16(FP), SI
+	MOVQ  blocks_len+24(FP), CX
 	MOVOU bigEndian<>(SB), X8
 	MOVOU (DI), X1
 	MOVOU 16(DI), X2
