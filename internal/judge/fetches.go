@@ -34,7 +34,7 @@ func (j *Judge) fetch(t *task, request source.Request) *Fetch {
 	if f != nil && f.Request != request {
 		f = nil
 	}
-	tooOld := f != nil && (f.phase == running || f.phase == done) && (f.began < t.Called || f.startedAt.Before(t.doubted) || j.hasOutwaited(t, f) || f.hasSheetsBefore(t.sheetsSince()))
+	tooOld := f != nil && (f.phase == running || f.phase == done) && (f.began < t.Called || f.startedAt.Before(t.doubted) || j.hasOutwaited(t, f) || f.hasSheetsBefore(t.sheetsSince))
 	if f == nil || f.phase == failed || tooOld || t.wouldPassOver(f) {
 		f = &Fetch{Request: request, earlier: f.lastRead(), got: nothingYet}
 		j.fresh[key] = f
@@ -71,19 +71,27 @@ func (f *Fetch) oldest() (first record.HearingID) {
 	return first
 }
 
-// sheetsSince returns the time from which a task needs style sheets, or zero if kept ones will do. A sheet may
-// strike out a figure, so a second opinion must not rest on a copy from before the first.
-func (t *task) sheetsSince() time.Time {
-	if t.Appeal || t.Repeat {
-		return t.began
+// sheetsSince returns the time from which a new task needs style sheets, or zero if kept ones will do. A sheet may strike out a
+// figure. So an appeal needs them from when this validator first heard of it. A repeat needs them from when
+// its question was asked, or seats that keep different copies would never come to agree.
+func (j *Judge) sheetsSince(t *task) time.Time {
+	switch stage := (appeal{t.Asker.ID, t.Stage}); {
+	case t.Appeal:
+		if !j.appealed.Contains(stage) {
+			j.appealed.Add(stage, j.now)
+		}
+		since, _ := j.appealed.Get(stage)
+		return since
+	case t.Repeat:
+		return j.now.Add(-max(j.clock-t.Asker.Asked.Clock, 0))
 	}
 	return time.Time{}
 }
 
 func (f *Fetch) sheetsSince() (latest time.Time) {
 	for _, t := range f.waiting {
-		if since := t.sheetsSince(); !t.done && since.After(latest) {
-			latest = since
+		if !t.done && t.sheetsSince.After(latest) {
+			latest = t.sheetsSince
 		}
 	}
 	return latest
