@@ -66,3 +66,8 @@ The other four shared a machine that was 86% busy on the same work as the rest, 
 
 **What follows.** The machines were busy, and the tail did not set the pace. So each validator must have less to do, and the proposer must stop passing the hall's time on to every block.
 The disk is no cause. The kernel and the tunnels take a third of what is used, so fewer packets are worth as much as quicker code.
+
+## After the first changes
+
+**The question, written before the run.** Batches now travel ahead of their proposal, seals travel beside the log, a question takes a fifth fewer bytes, and readers no longer poll every member.
+Each was measured in a rig on one machine, and such rigs have been wrong about 400 before. Does the step stay short among 400, and what is then largest?
