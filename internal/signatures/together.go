@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
@@ -14,22 +15,53 @@ import (
 	"github.com/tallyhall/tallyhall/internal/signatures/lanes"
 )
 
-// Genuine is [Claim.Genuine] for each. Hundreds cost a small part as much together. If one is forged, all are then checked alone as well.
+// largestGroup bounds how many signatures one forgery causes to be checked alone. A larger group would be hardly any cheaper.
+const largestGroup = 4096
+
+// Genuine is [Claim.Genuine] for each. Hundreds cost a small part as much together.
 func Genuine(claims []Claim) []bool {
-	genuine := make([]bool, len(claims))
-	equations := make([]equation, len(claims))
-	wellFormed := 0
-	for i := range claims {
-		if genuine[i] = equations[wellFormed].read(&claims[i]); genuine[i] {
-			wellFormed++
-		}
+	g := spareGroups.Get().(*group)
+	defer spareGroups.Put(g)
+	genuine, groups := make([]bool, len(claims)), (len(claims)+largestGroup-1)/largestGroup
+	for i := range groups {
+		from, to := i*len(claims)/groups, (i+1)*len(claims)/groups
+		g.check(claims[from:to], genuine[from:to])
 	}
-	if wellFormed < 2 || !allHold(equations[:wellFormed]) {
+	return genuine
+}
+
+// A group is some signatures that are checked as one. Its memory serves one after another.
+type group struct {
+	equations []equation
+	terms     []lanes.Term
+	ofKeys    []weightedSum
+	places    map[[ed25519.PublicKeySize]byte]int // of the keys, among those
+}
+
+var spareGroups = sync.Pool{New: func() any { return newGroup() }}
+
+func newGroup() *group { return &group{places: map[[ed25519.PublicKeySize]byte]int{}} }
+
+func (g *group) check(claims []Claim, genuine []bool) {
+	g.equations = g.equations[:0]
+	for i := range claims {
+		genuine[i] = g.take(&claims[i])
+	}
+	if len(g.equations) < 2 || !g.holds() {
 		for i := range claims {
 			genuine[i] = genuine[i] && claims[i].Genuine()
 		}
 	}
-	return genuine
+}
+
+// take adds a claim's equation, and reports whether it has one.
+func (g *group) take(c *Claim) bool {
+	var e equation
+	if !e.read(c) {
+		return false
+	}
+	g.equations = append(g.equations, e)
+	return true
 }
 
 // An equation is a signature as ZIP 215 reads it: that 8·(R + k·A − s·B) is zero. It does not hold if R is no point.
@@ -52,12 +84,12 @@ func (e *equation) read(c *Claim) bool {
 	return true
 }
 
-func allHold(equations []equation) bool {
+func (g *group) holds() bool {
 	const leastInLanes = 6 // They cost as much to start as about three signatures do in the library.
-	if lanes.Available && len(equations) >= leastInLanes {
-		return lanes.SumIsSmall(weigh(equations))
+	if lanes.CanSum && len(g.equations) >= leastInLanes {
+		return lanes.SumIsSmall(g.weigh())
 	}
-	return sumIsSmall(weigh(equations))
+	return sumIsSmall(g.weigh(), len(g.equations))
 }
 
 // weigh returns the terms of one weighted sum of the equations. The weights have 127 bits and
@@ -65,18 +97,17 @@ func allHold(equations []equation) bool {
 //
 // Libraries do the same, but give each equation a term of its own for its key. A
 // block has few keys and many requests, and one term a key saves over half the work.
-func weigh(equations []equation) []lanes.Term {
-	transcript := sha256.New()
+func (g *group) weigh() []lanes.Term {
+	equations, transcript := g.equations, sha256.New()
 	for i := range equations {
 		transcript.Write(equations[i].k[:]) // It covers R, A and the message.
 		transcript.Write(equations[i].s[:])
 	}
 	random := rand.NewChaCha8([32]byte(transcript.Sum(nil)))
 
-	terms := make([]lanes.Term, len(equations))
 	var ofBase weightedSum
-	var ofKeys []weightedSum
-	places := map[[ed25519.PublicKeySize]byte]int{} // of the keys, among those
+	terms, ofKeys, places := append(g.terms[:0], make([]lanes.Term, len(equations))...), g.ofKeys[:0], g.places
+	clear(places)
 	for i := range equations {
 		e, w := &equations[i], weight{random.Uint64(), random.Uint64() >> 1} // With all its bits, it could carry into one more digit.
 		terms[i].Point = e.r
@@ -89,11 +120,11 @@ func weigh(equations []equation) []lanes.Term {
 		ofKeys[place].add(w, &e.k)
 		ofBase.add(w, &e.s)
 	}
-	terms = append(terms, lanes.Term{Point: minusBase})
-	for i, factor := range append(ofKeys, ofBase) {
-		factor.reduce(terms[len(equations)+i].Factor[:])
+	g.terms, g.ofKeys = append(terms, lanes.Term{Point: minusBase}), append(ofKeys, ofBase)
+	for i := range g.ofKeys {
+		g.ofKeys[i].reduce(g.terms[len(equations)+i].Factor[:])
 	}
-	return terms
+	return g.terms
 }
 
 var minusBase = [ed25519.PublicKeySize]byte(must(new(curve.EdwardsPoint).Neg(curve.ED25519_BASEPOINT_POINT).MarshalBinary()))
@@ -131,19 +162,4 @@ func putWords(to []byte, words []uint64) {
 	for i, word := range words {
 		binary.LittleEndian.PutUint64(to[8*i:], word)
 	}
-}
-
-// sumIsSmall is [lanes.SumIsSmall] for any processor.
-func sumIsSmall(terms []lanes.Term) bool {
-	factors, points := make([]*scalar.Scalar, len(terms)), make([]*curve.EdwardsPoint, len(terms))
-	for i := range terms {
-		factors[i], points[i] = must(scalar.NewFromBits(terms[i].Factor[:])), new(curve.EdwardsPoint)
-		compressed := curve.CompressedEdwardsY(terms[i].Point)
-		if key, _ := expanded.Peek(compressed); key != nil {
-			points[i].Set(&key.point)
-		} else if _, err := points[i].SetCompressedY(&compressed); err != nil {
-			return false
-		}
-	}
-	return new(curve.EdwardsPoint).MultiscalarMulVartime(factors, points).IsSmallOrder()
 }
