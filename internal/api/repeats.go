@@ -48,6 +48,10 @@ func (s *server) firstReceipt(ctx context.Context, r *record.Request) (*client.R
 		return nil, nil
 	}
 	proof, err := s.backend.ProveAt(taken.height, taken.receipt)
+	if err != nil && r.Kind == record.Ask { // A question that had to wait for its date counts as asked a block after its receipt.
+		taken.height--
+		proof, err = s.backend.ProveAt(taken.height, taken.receipt)
+	}
 	if err != nil {
 		return nil, nil // It was another signature's, or this node has lost it.
 	} else if err := s.whole(); err != nil {

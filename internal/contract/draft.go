@@ -11,8 +11,7 @@ func (c Cover) Draft(args []byte, about time.Time) *Draft {
 	if err != nil {
 		return nil
 	}
-	t := asCase.template
-	if t.briefReadsToday || t.seatReadsToday || t.earliest != nil || t.deadline != nil {
+	if asCase.template.subjectReadsClock() {
 		return (*Draft)(asCase)
 	}
 	if subject, err := asCase.Subject(); err == nil {

@@ -16,7 +16,9 @@ type Block struct {
 	Lag      time.Duration // behind Time, of the voters' median clock, which no proposer can move
 	Proposer record.Validator
 	Batches  []record.Verified // the hall ignores their shares and nonces
-	Seals    []Seal            // those that this block's shares completed, lowest first
+	// Undated counts the last of those batches, which came in this very block. Their questions get their dates from the next.
+	Undated int
+	Seals   []Seal // those that this block's shares completed, lowest first
 	// BadShares names validators whose shares in this block proved false.
 	BadShares []record.Validator
 	Change    *Change // if an epoch begins with this block

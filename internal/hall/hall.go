@@ -44,7 +44,8 @@ type Hall struct {
 	books    *accounts.Books
 	kernel   *kernel.Kernel
 	steering *steering.Steering
-	appealed int // the weight of the appeals that this block has filed
+	undated  bool // the batch that is being taken came in this very block
+	appealed int  // the weight of the appeals that this block has filed
 }
 
 // A view answers all that callers ask about questions and hearings. Under this name, they cannot replace it.
@@ -94,13 +95,16 @@ func (h *Hall) Apply(block Block) Effects {
 	}
 	out := Effects{Now: now, Replies: slices.Grow([]accounts.Reply(nil), block.requests())}
 	h.books.Begin(h.clock.forBooks(), intake{h})
+	h.kernel.Date()
 	h.kernel.Rehear()
-	for _, batch := range block.Batches {
+	for i, batch := range block.Batches {
+		h.undated = i >= len(block.Batches)-block.Undated
 		if h.Roster().Has(batch.From) {
 			out.Replies = append(out.Replies, h.books.Take(batch, intake{h})...)
 			h.steering.Hear(batch.Batch)
 		}
 	}
+	h.undated = false
 	h.noteFlood()
 	h.kernel.Take(block.Votes)
 	h.steering.Steer()

@@ -93,6 +93,9 @@ func Restore(host Host, snapshot []byte) (_ *Kernel, rest []byte, err error) {
 		q.is.Record, rest = *whole, after
 		k.remember(q)
 	}
+	for _, id := range k.is.Undated {
+		k.questions[id].undated = true
+	}
 	for range first.Hearings {
 		var saved savedHearing
 		rest, err = record.DecodeFirst(rest, &saved)

@@ -50,6 +50,7 @@ func (k *Kernel) Calling(h *Hearing, seats, spare int, urgent bool) (duties []Du
 			continue
 		} else if m == nil {
 			m = h.describe()
+			m.Case = m.Case.Copy() // The next block may date the hearing's own.
 		}
 		duties = append(duties, Duty{Kind: Sit, To: v, Matter: m, Payer: payer, Guests: h.is.Guests, Spare: seat >= spare, Urgent: urgent})
 	}

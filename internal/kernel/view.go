@@ -461,7 +461,7 @@ func (k *View) Stands(id record.QuestionID) (owner string, accepted bool) {
 // Question returns a copy of one that has not ended, or nil.
 func (k *View) Question(id record.QuestionID) *Open {
 	q := k.peek(id)
-	if q == nil || q.is.Record.Limits.Check {
+	if q == nil || q.is.Record.Limits.Check || q.undated {
 		return nil
 	}
 	o := &Open{Question: q.copy(), KeptWaiting: q.is.KeptWaiting}
@@ -515,7 +515,7 @@ func (k *View) OnDocket(contract string) iter.Seq[*certificate.Question] {
 // no order. The caller must neither change nor keep them.
 func (k *View) InMemory(yield func(*certificate.Question) bool) {
 	for _, q := range k.questions {
-		if !yield(&q.is.Record) {
+		if !q.undated && !yield(&q.is.Record) {
 			return
 		}
 	}

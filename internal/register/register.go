@@ -90,6 +90,9 @@ func (r *Register) Turn(h *hall.Hall, batches []record.Verified, effects *hall.E
 	}
 	page := &Page{Height: effects.Now.Height, reading: record.Encode(record.Statement{Reading: new(view.Reading(h))})}
 	leaves := []record.Digest{readingLeaf: seal.Leaf(page.reading)}
+	for _, id := range effects.Dated {
+		r.enter(h, id)
+	}
 	for i := range effects.Replies {
 		switch reply := &effects.Replies[i]; {
 		case reply.Spent != nil:
@@ -160,7 +163,9 @@ func (r *Register) enter(h *hall.Hall, id record.QuestionID) (open bool) {
 	if q == nil || q.Limits.Check {
 		return false
 	}
-	r.put(h, q)
+	if !h.IsUndated(id) {
+		r.put(h, q)
+	}
 	return true
 }
 

@@ -3,6 +3,7 @@ package liar
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -44,4 +45,34 @@ func healthIn(e Entry) record.Health {
 		return record.Health{}
 	}
 	return e.Batch.Health[len(e.Batch.Health)-1]
+}
+
+// reverseRequests gives each request another place in its block, and so its hearing another number.
+func (l *Liar) reverseRequests(entries []Entry) []Entry {
+	var places []int
+	for i, e := range entries {
+		if e.Batch != nil && len(e.Batch.Requests) > 0 {
+			places = append(places, i)
+		}
+	}
+	block := slices.Clone(entries)
+	for i, place := range places {
+		block[place] = entries[places[len(places)-1-i]]
+	}
+	l.Acts.Add(int64(len(places) / 2))
+	return block
+}
+
+// mostSkew is a little under what the voters let a proposer's clock differ by.
+const mostSkew = 1800 * time.Millisecond
+
+// Skew returns how far the liar puts its clock on, as it dates a block. It goes by turns to either end of what the voters allow.
+func (l *Liar) Skew(now time.Duration) time.Duration {
+	switch {
+	case l.scenario.Faults.Tactic != scenario.Misdate || now < 0:
+		return 0
+	case now/time.Second%2 == 0:
+		return mostSkew
+	}
+	return -mostSkew
 }

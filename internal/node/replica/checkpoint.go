@@ -91,7 +91,7 @@ type summary struct {
 	Epoch    []byte // the document of the present one; empty for the genesis
 	First    uint64
 	Due      certificate.Clock // when the checkpoint's statement is
-	Lobby    [][]byte
+	Lobby    []lobbyEntry
 	Register []byte
 }
 

@@ -81,6 +81,7 @@ type Block struct {
 	prechecks  map[signedRequest]*precheck
 	lastSigned signedRequest // which the rest of a bundle share
 	rehearsal  rehearsal
+	passage    *passage        // once the block before it has been decided
 	stored     []record.Digest // its leaves, if it is being replayed and was spotless
 	blemished  atomic.Bool     // a signature in it proved false
 }
@@ -224,12 +225,12 @@ func (in *Inspector) signed(b *Block, l lobby, request *record.Request, key ed25
 	if len(key) != ed25519.PublicKeySize || len(request.Signature) != ed25519.SignatureSize {
 		return false
 	}
-	prechecks := b.prechecks
-	if waits(*request) {
-		prechecks = l.prechecks
-	}
 	id := in.identify(request, key)
-	if v := prechecks[id]; v != nil {
+	v := b.prechecks[id]
+	if len(l.batches) > 0 && l.prechecks[id] != nil && (v == nil || !l.prechecks[id].asked) { // The lobby's requests come first.
+		v = l.prechecks[id]
+	}
+	if v != nil {
 		v.asked, signed = true, v.signed
 	} else {
 		in.keys.Add(signerOf(request), key)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -13,37 +14,64 @@ import (
 //
 // To the hall it is as if each carrier had sent its requests one block later. Appeals do not
 // wait: nothing turns on their dates, and a window must not close on one that is in the log.
+// Nor do most questions. The hall takes those at once, and gives them the next block's date when that comes.
 type lobby struct {
-	entries   [][]byte          // that have such requests, as a checkpoint keeps them
+	entries   []lobbyEntry      // that have requests here, as a checkpoint keeps them
 	batches   []record.Verified // with those requests alone
 	prechecks map[signedRequest]*precheck
 }
 
-func waits(r record.Request) bool { return r.Kind != record.Appeal }
+type lobbyEntry struct {
+	_     struct{} `cbor:",toarray"`
+	Entry []byte
+	First int // of its requests that wait. All that follow do too, unless they are appeals.
+}
 
-// pass returns what the hall takes with a block, and the lobby that follows it.
-func (l lobby) pass(block *Block) (taken []record.Verified, next lobby) {
-	taken, next.prechecks = slices.Clone(l.batches), block.prechecks
-	for i, batch := range block.Batches {
-		if slices.ContainsFunc(batch.Requests, waits) {
-			batch.Batch = next.admit(block.Entries[i], *batch.Batch)
-		}
-		taken = append(taken, batch)
+// expiryMargin is far more than a proposer can date a block back by, unless a dozen rounds in a row have failed.
+// A question whose signature or key has less time left waits for its date, which says whether that had run out.
+const expiryMargin = 30 * time.Second
+
+// A passage is a block, divided.
+type passage struct {
+	taken []record.Verified // by the hall, with that block
+	next  lobby
+}
+
+// passageOf goes by the hall as it is before the block.
+func (r *Replica) passageOf(block *Block) *passage {
+	if block.passage != nil {
+		return block.passage
 	}
-	return taken, next
+	books, horizon := r.hall.Books(), block.Time.Add(expiryMargin).UnixMilli()
+	outlasts := func(expiry int64) bool { return expiry == 0 || expiry > horizon }
+	waits := func(request record.Request) bool {
+		if request.Kind != record.Ask {
+			return request.Kind != record.Appeal
+		}
+		key, isLive := books.Key(request.App, request.Signer)
+		return !isLive || !outlasts(key.Expires) || !outlasts(request.Until)
+	}
+	p := &passage{taken: slices.Clone(block.Batches), next: lobby{prechecks: block.prechecks}}
+	for i, batch := range block.Batches {
+		if first := slices.IndexFunc(batch.Requests, waits); first >= 0 {
+			p.taken[i].Batch = p.next.admit(lobbyEntry{Entry: block.Entries[i], First: first}, *batch.Batch)
+		}
+	}
+	block.passage = p
+	return p
 }
 
 // admit takes the requests that wait out of a batch, and returns the rest of it.
-func (l *lobby) admit(entry []byte, batch record.Batch) *record.Batch {
+func (l *lobby) admit(entry lobbyEntry, batch record.Batch) *record.Batch {
 	later := record.Batch{From: batch.From, Height: batch.Height}
 	later.Nonces = batch.Nonces // The hall tells a batch from a replay by these too.
-	requests := batch.Requests
-	batch.Requests = nil
-	if !slices.ContainsFunc(requests, func(r record.Request) bool { return !waits(r) }) {
+	requests := batch.Requests[entry.First:]
+	batch.Requests = slices.Clip(batch.Requests[:entry.First])
+	if !slices.ContainsFunc(requests, func(r record.Request) bool { return r.Kind == record.Appeal }) {
 		later.Requests, requests = requests, nil
 	}
 	for _, request := range requests {
-		if waits(request) {
+		if request.Kind != record.Appeal {
 			later.Requests = append(later.Requests, request)
 		} else {
 			batch.Requests = append(batch.Requests, request)
@@ -59,9 +87,9 @@ func (l *lobby) dismiss(carriers []record.Validator) {
 }
 
 // restore takes the entries of a sealed checkpoint, whose signatures were checked when they came.
-func (l *lobby) restore(entries [][]byte) error {
+func (l *lobby) restore(entries []lobbyEntry) error {
 	for _, entry := range entries {
-		batch, err := record.Peek(entry)
+		batch, err := record.Peek(entry.Entry)
 		if err != nil {
 			return err
 		}

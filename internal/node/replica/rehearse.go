@@ -52,14 +52,17 @@ func (r *Replica) Rehearse(block *Block) {
 		return
 	}
 	block.rehearsal.done = true
+	taken := slices.Concat(r.lobby.batches, r.passageOf(block).taken)
 	var parts sync.WaitGroup
 	parts.Go(func() { block.rehearsal.seals = r.sealsOf(block) })
-	parts.Go(func() { block.rehearsal.archived = r.lookUp(block) })
+	parts.Go(func() { block.rehearsal.archived = r.lookUp(taken) })
 	if block.Votes != nil {
 		parts.Go(func() { r.hall.Rehearse(block.Votes, onEveryCore) })
 	}
-	isSuspect := func(batch record.Verified) bool { return block.Height <= r.wary[batch.From].Load() }
-	r.hall.Books().ReadAhead(slices.DeleteFunc(slices.Clone(r.lobby.batches), isSuspect))
+	isSuspect := func(batch record.Verified) bool {
+		return len(batch.Requests) == 0 || block.Height <= r.wary[batch.From].Load()
+	}
+	r.hall.Books().ReadAhead(slices.DeleteFunc(slices.Clone(taken), isSuspect))
 	parts.Wait()
 }
 
@@ -106,18 +109,14 @@ func (r *Replica) sealsOf(block *Block) []seal.Seal {
 	return r.collector.Rehearse(block.shares, block.brought()...)
 }
 
-func (r *Replica) lookUp(block *Block) map[record.QuestionID]store.Location {
+func (r *Replica) lookUp(batches []record.Verified) map[record.QuestionID]store.Location {
 	var asked []record.QuestionID
-	for _, batch := range r.lobby.batches {
+	for _, batch := range batches {
 		for i := 0; i < len(batch.Requests) && len(asked) < maxAhead; i++ {
-			if request := &batch.Requests[i]; request.Kind == record.Ask {
+			switch request := &batch.Requests[i]; request.Kind {
+			case record.Ask:
 				asked = append(asked, record.QuestionFor(request.App, request.Key))
-			}
-		}
-	}
-	for _, batch := range block.Batches {
-		for i := 0; i < len(batch.Requests) && len(asked) < maxAhead; i++ {
-			if request := &batch.Requests[i]; request.Kind == record.Appeal {
+			case record.Appeal:
 				id, _ := record.ParseQuestionID(request.Subject) // the hall refuses a bad one
 				asked = append(asked, id)
 			}

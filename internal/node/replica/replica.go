@@ -163,8 +163,8 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 	if err := r.collect(block, &d.Block, d.leaves.block); err != nil {
 		return nil, err
 	}
-	var next lobby
-	d.Block.Batches, next = r.lobby.pass(block)
+	passage := r.passageOf(block)
+	d.Block.Batches, d.Block.Undated = slices.Concat(r.lobby.batches, passage.taken), len(passage.taken)
 	r.noteStall(block.Height)
 	jammed := r.jammed()
 	if jammed {
@@ -198,7 +198,7 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 	}
 	d.unsealed = r.collector.Unsealed()
 	r.learn(block.Height, r.lobby.prechecks)
-	r.lobby = next
+	r.lobby = passage.next
 	r.due = r.taken == nil && !jammed && r.checkpointDue(before, d.Effects.Now)
 	return d, nil
 }

@@ -22,7 +22,7 @@ func (r *Replica) WatchHistory() (grown <-chan struct{}, stop func()) {
 }
 
 // Receipt calls send, and waits until the hall has refused the request, or has
-// taken it and sealed the receipt. Whose copy of the request it was is no matter.
+// taken it and sealed the receipt. A question has its date by then. Whose copy of the request it was is no matter.
 func (r *Replica) Receipt(ctx context.Context, request record.Digest, send func() error) (seal.Proof, *accounts.Refusal, error) {
 	replies, stop := r.waiters.requests.listen(request)
 	defer stop()
@@ -38,10 +38,15 @@ func (r *Replica) Receipt(ctx context.Context, request record.Digest, send func(
 	if reply.refusal != nil {
 		return seal.Proof{}, reply.refusal, nil
 	}
-	select {
-	case <-reply.sealed:
-	case <-ctx.Done():
-		return seal.Proof{}, nil, context.Cause(ctx)
+	for _, done := range []<-chan struct{}{reply.sealed, reply.dated} {
+		if done == nil {
+			continue
+		}
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return seal.Proof{}, nil, context.Cause(ctx)
+		}
 	}
 	proof, err := r.prove(r.store, reply.height, reply.leaf, record.Encode(reply.taken.Receipt()))
 	if err != nil {
@@ -59,6 +64,7 @@ type waiters struct {
 
 	mu       sync.Mutex
 	unsealed map[uint64]*unsealed // by the log, since this process started
+	next     chan struct{}        // closed by the next block
 	quiet    bool                 // the last block had no notices
 }
 
@@ -74,9 +80,12 @@ type reply struct {
 	height  uint64
 	leaf    int
 	sealed  <-chan struct{}
+	dated   <-chan struct{} // nil unless it is a question
 }
 
-func newWaiters() *waiters { return &waiters{unsealed: map[uint64]*unsealed{}} }
+func newWaiters() *waiters {
+	return &waiters{next: make(chan struct{}), unsealed: map[uint64]*unsealed{}}
+}
 
 // notifySealed says that heights have their seals ahead of the log.
 func (w *waiters) notifySealed(heights []uint64) {
@@ -119,6 +128,12 @@ func (w *waiters) notify(a Applied, receipts []int) {
 		delete(w.unsealed, s.Height)
 	}
 
+	close(w.next)
+	w.next = make(chan struct{})
+	for _, id := range a.Effects.Dated {
+		w.questions.tell(id, struct{}{})
+	}
+
 	if !w.quiet {
 		w.history.broadcast(struct{}{})
 	}
@@ -140,7 +155,11 @@ func (w *waiters) notify(a Applied, receipts []int) {
 		switch r := &a.Effects.Replies[i]; {
 		case r.Refusal == nil:
 			w.questions.tell(r.Question, struct{}{})
-			w.requests.tell(r.Request, reply{taken: r, height: a.Block.Height, leaf: receipts[i], sealed: height.sealed})
+			taken := reply{taken: r, height: a.Block.Height, leaf: receipts[i], sealed: height.sealed}
+			if r.Kind == record.Ask {
+				taken.dated = w.next
+			}
+			w.requests.tell(r.Request, taken)
 		case r.Refusal.Code != accounts.Unsigned: // any carrier can spoil a signature
 			w.requests.tell(r.Request, reply{refusal: r.Refusal})
 		}

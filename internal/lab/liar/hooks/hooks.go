@@ -48,13 +48,14 @@ func Lying(h *home.Home, s *scenario.Scenario, now func() time.Duration) (node.H
 		return wrecking(h.Dir, now), nil
 	}
 
-	clock := wallClock(s.Skews()[self], now)
+	skewed := wallClock(s.Skews()[self], now)
 	payer, err := cluster.OpenApplication(filepath.Dir(h.Dir))
 	if err != nil {
 		return node.Hooks{}, err
 	}
 	gang := liar.NewGang(s, traffic.New(s, world.New(s)).Oracle(), h.Network, func(r *record.Request) { r.Sign(h.Network, payer.Key) })
 	p := &puppet{Liar: gang.Liar(self), home: h, self: record.Validator(self), now: now}
+	clock := func() time.Time { return skewed().Add(p.Skew(now())) }
 	liar.KeepActs(h.Dir, p.Acts.Load)
 	return node.Hooks{
 		Start: func(voice node.Voice) { p.voice = voice },

@@ -1,0 +1,20 @@
+package contract
+
+import "time"
+
+// IsTimeless reports whether a question would have the same subject and terms, and its answers the same awards, on any later date.
+// Its date then says only which incidents began too late for it.
+func (c *Case) IsTimeless() bool {
+	t := c.template
+	return int(c.current) == len(c.cover)-1 && !t.subjectReadsClock() && !t.rulingReadsClock()
+}
+
+func (t *Template) subjectReadsClock() bool {
+	return t.briefReadsToday || t.seatReadsToday || t.earliest != nil || t.deadline != nil
+}
+
+// Date puts off the moment at which a timeless question was asked. Nobody else may be reading the case.
+func (c *Case) Date(asked time.Time) { c.asked = asked.UTC() }
+
+// Copy returns a case that [Case.Date] leaves alone.
+func (c *Case) Copy() *Case { return c.copy() }

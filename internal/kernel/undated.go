@@ -1,0 +1,59 @@
+package kernel
+
+import (
+	"time"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A faulty proposer can date its own block a few seconds back, so a question takes its date from the block after the one that carries it.
+// Its draw need not wait for that. But the next proposer has the seal, and so knows the draw as it chooses the date.
+//
+// Invariant: the date has no say in whether a question is taken, or in a draw that is known when the date is chosen. A question that
+// has a hearing before its date would have had that very hearing on any date. Any other gets its hearing with its date, as if it had
+// been asked then: a draw that nobody knows yet, or else an earlier hearing, on which it needs a sure count.
+
+// AskUndated is [Kernel.Ask] for a question that came in this very block. No reader sees it until [Kernel.Date].
+func (k *Kernel) AskUndated(asked certificate.Question, c *contract.Case, size int, headStart certificate.Clock, forOwner bool) {
+	q := k.enrol(asked, c, size, headStart, forOwner)
+	q.undated, k.is.Undated = true, append(k.is.Undated, asked.ID)
+	if c.IsTimeless() && !q.isPlacedAsAsked() {
+		k.hear(q)
+	}
+}
+
+// awaitsDate reports whether a question may not join a hearing yet. Whether an earlier block's is recent enough turns on the date.
+func (q *Question) awaitsDate(h *Hearing) bool {
+	return q.undated && h != nil && h.Called().Height < q.is.Record.Asked.Height
+}
+
+// Date gives this block's date to the questions that the last one carried. It must come before any other question is asked by a request.
+func (k *Kernel) Date() {
+	k.out.Dated, k.is.Undated = k.is.Undated, roomLike(k.is.Undated)
+	date := time.UnixMilli(k.is.Now.Unix)
+	for _, id := range k.out.Dated {
+		q := k.questions[id]
+		r := &q.is.Record
+		q.undated, r.Asked.Unix, k.out.NeedsSeal = false, k.is.Now.Unix, true
+		if q.asked.IsTimeless() {
+			q.asked.Date(date)
+		} else {
+			q.asked = k.host.Books.Case(r)
+		}
+		if h := q.hearing; h == nil {
+			r.Asked = k.is.Now
+			k.begin(q)
+		} else if asker := h.is.Origin.Asker; asker.ID == id {
+			asker.Asked = r.Asked
+			h.asked.Date(date)
+		}
+	}
+}
+
+// IsUndated reports whether a question came in the latest block, and so has yet to get its date.
+func (k *View) IsUndated(id record.QuestionID) bool {
+	q := k.questions[id]
+	return q != nil && q.undated
+}
