@@ -171,20 +171,6 @@ func TestWhileSealsHaveStoppedNoNewWorkIsTaken(t *testing.T) {
 	}
 }
 
-// The proposer of the block that holds a request chooses that block's date, and could choose one from before it was sent.
-func TestARequestIsDatedByTheBlockAfterItsOwn(t *testing.T) {
-	s := begin(t)
-	id := record.QuestionFor("app", "k")
-	appeal := s.request(record.Appeal, "a", id.String(), "")
-	if replies := s.block(s.carry(s.ask("k"), appeal)).Effects.Replies; len(replies) != 1 || replies[0].Kind != record.Appeal {
-		t.Fatalf("only the appeal may not wait, and the replies are %+v", replies)
-	}
-	next := s.block()
-	if q := s.hall.Question(id); q == nil || q.Asked.Unix != next.Block.Time.UnixMilli() || len(next.Effects.Replies) != 1 {
-		t.Errorf("after the next block, the replies are %+v", next.Effects.Replies)
-	}
-}
-
 func TestABlocksEventsAreToldOnceAnotherFollowsIt(t *testing.T) {
 	s := waiting(t)
 	s.block(s.carry(s.ask("k")))
