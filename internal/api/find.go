@@ -50,7 +50,7 @@ type wish struct {
 // A sealed result is true for ever, so it is served at once. Anything less may
 // be out of date, and is served only from state that is at least as new as the
 // read itself. That is why a status never goes backward from node to node.
-func (s *server) find(ctx context.Context, want wish) (sighting, error) {
+func (s *server) find(ctx context.Context, want wish) (found sighting, _ error) {
 	changed, stop := s.backend.Watch(want.id)
 	defer stop()
 	look := func() (sighting, error) {
@@ -80,21 +80,24 @@ func (s *server) find(ctx context.Context, want wish) (sighting, error) {
 	synced := make(chan error, 1)
 	prover := s.proverFor(ctx, want)
 	provesNow := seen.stage == open || want.provesUnknown(ctx)
+	var fresh, late bool
 	switch {
 	case want.fresh:
 		synced <- nil
 	case want.challenge != nil && provesNow:
 		go func() { _, err := prover(); synced <- err }()
 	default:
-		go func() { synced <- s.sync(ctx) }()
+		go func() { synced <- s.catchUp(ctx) }()
+		defer func() {
+			if fresh && found.stage != sealed { // A result that was waited for must not wait for another nonce.
+				showsUnsealed(ctx)
+			}
+		}()
 	}
 	timeout := time.NewTimer(want.timeout)
 	defer timeout.Stop()
 
-	var (
-		fresh, late bool
-		latest      sighting // the last fresh one, while it was open
-	)
+	var latest sighting // the last fresh one, while it was open
 	for {
 		select {
 		case <-changed:

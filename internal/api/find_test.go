@@ -4,11 +4,14 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/api"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
@@ -68,4 +71,21 @@ func testNothingIsToldOfTheLogsNewestBlock(t *testing.T) {
 			t.Errorf("%s: got %d", target, reply.Code)
 		}
 	}
+}
+
+// The seal is its proof, so the reply needs nothing more of the log.
+func TestAResultThatWasWaitedForIsServedWithoutAnotherNonce(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		id := n.ask("open")
+		reply, request := httptest.NewRecorder(), httptest.NewRequest("GET", "/v1/questions/"+id+"?wait=final&timeout=1m", nil)
+		request.Header.Set("Authorization", "Bearer "+token)
+		var reading sync.WaitGroup
+		reading.Go(func() { api.New(n.config, &lastBlock{node: n.nodes[0]}).ServeHTTP(reply, request) })
+		time.Sleep(time.Second)
+		n.runUntil(id, certificate.Final)
+		if reading.Wait(); reply.Code != http.StatusOK || !strings.Contains(reply.Body.String(), `"proof"`) {
+			t.Errorf("got %d: %s", reply.Code, reply.Body)
+		}
+	})
 }

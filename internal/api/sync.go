@@ -21,13 +21,24 @@ func (s *server) whole() error {
 // sync returns once this node has applied all that was ordered before the call.
 // Its caller is about to read what no seal covers.
 func (s *server) sync(ctx context.Context) error {
+	if err := s.catchUp(ctx); err != nil {
+		return err
+	}
+	showsUnsealed(ctx)
+	return nil
+}
+
+// catchUp is [server.sync] for a caller that may yet find only what is sealed.
+func (s *server) catchUp(ctx context.Context) error {
 	if err := s.whole(); err != nil {
 		return err
 	}
 	if err := s.hearBack(ctx); err != nil {
 		return err
 	}
-	showsUnsealed(ctx)
+	if v, ok := ctx.Value(visitKey{}).(*visit); ok {
+		v.synced.Store(true)
+	}
 	return nil
 }
 

@@ -42,8 +42,12 @@ func (k *Kernel) dispute(q *Question, disputed bool) {
 	q.is.Disputed = disputed
 }
 
-// Census returns the present one.
-func (k *View) Census() Census { return k.is.Census }
+// Census returns the present one. Like every reader, it passes over the questions that have yet to get their dates.
+func (k *View) Census() Census {
+	census := k.is.Census
+	census.Pending -= len(k.is.Undated)
+	return census
+}
 
 // Touched returns, in order, the hearings to which something has happened since it was last called. The list is good until the next call.
 func (k *Kernel) Touched() []*Hearing {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -90,9 +91,13 @@ func TestAStolenKeysVoteDoesNotWaitItsWayIntoTheNextEpoch(t *testing.T) {
 
 func TestWhatWaitsAtABoundaryIsJudgedAsIfItCameAfter(t *testing.T) {
 	s := begin(t)
-	dropped, tight := s.ask("dropped"), s.ask("tight")
-	tight.Until = s.next().Time.UnixMilli() + 1 // It outlasts its own block, and not the next.
-	tight.Sign(s.network, s.keys[0])
+	expiring := func(key string, life time.Duration) record.Request { // Such a question waits for its date.
+		ask := s.ask(key)
+		ask.Until = s.next().Time.Add(life).UnixMilli()
+		ask.Sign(s.network, s.keys[0])
+		return ask
+	}
+	dropped, tight := expiring("dropped", expiryMargin), expiring("tight", time.Millisecond) // That outlasts its own block, and not the next.
 	s.block(s.entry(3, record.Records{Requests: []record.Request{dropped}}), s.carry(tight))
 	s.must(s.Begin(s.replaceKeys(), uint64(len(s.log)+1)))
 	if replies := s.block().Effects.Replies; len(replies) != 1 || replies[0].Request != tight.Digest() || replies[0].Refusal == nil {
@@ -103,7 +108,7 @@ func TestWhatWaitsAtABoundaryIsJudgedAsIfItCameAfter(t *testing.T) {
 	}
 
 	// The next epoch gives the application another key.
-	s.block(s.carry(s.ask("deposed")))
+	s.block(s.carry(expiring("deposed", expiryMargin)))
 	draft := s.Epoch().Draft()
 	draft.Hall.Applications = []record.Application{{Name: "app", Key: s.genesis.Validators[1].Key}}
 	d := draft.Document()

@@ -98,7 +98,7 @@ func TestTheNextProposerCannotRefuseAQuestionOrChangeItsDraw(t *testing.T) {
 	for _, later := range []time.Duration{2 * time.Millisecond, 2 * time.Second, time.Minute, 48 * time.Hour} {
 		s := begin(t)
 		ends := s.next().Time.Add(expiryMargin + 5*time.Second)
-		brief := strings.Replace(policy("q"), `"params"`, `"ends": "+40s", "params"`, 1)
+		brief := strings.Replace(policy("q"), `"params"`, `"cover": {"ends": "+40s"}, "params"`, 1)
 		s.enter(s.carry(s.addKey(ends), s.request(record.Create, "", "port_closure", "["+brief+"]")))
 		ask := s.request(record.Ask, "k", "q", "{}")
 		ask.Until = ends.UnixMilli()

@@ -166,7 +166,7 @@ func TestWhileSealsHaveStoppedNoNewWorkIsTaken(t *testing.T) {
 		t.Fatalf("%d heights were unsealed, and now %d are", waiting, now)
 	}
 	s.block(s.shares()...)
-	if replies := s.enter(s.carry(s.ask("late"))).Effects.Replies; len(replies) != 1 || replies[0].Refusal != nil {
+	if replies := s.block(s.carry(s.ask("late"))).Effects.Replies; len(replies) != 1 || replies[0].Refusal != nil {
 		t.Errorf("once the seals have come: %+v", replies)
 	}
 }
