@@ -68,6 +68,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [closing-the-log](closing-the-log.md) | Halt consensus between two steps, and only then stop it. CometBFT's own way could hang for ever. |
 | [seals](seals.md) | Every node combines every seal, so there is no single combiner to wait for or to trust. |
 | [seals-beside-the-log](seals-beside-the-log.md) | Flood each seal as soon as it is combined. Seats read on it at once, but a proof waits until two thirds hold its block. |
+| [drawn-before-dated](drawn-before-dated.md) | A question is taken and drawn with the block that carries it, and dated by the next. One whose hearing could turn on the date waits for it. |
 | [founding](founding.md) | Operators generate the seal's key together, through a shared folder. |
 | [membership](membership.md) | What the hall and the node do when an epoch begins. Open ballots keep their bars, and the new set signs what is unsealed. A tenth of 100 were replaced at the peak, with a clean history. |
 | [resharing](resharing.md) | A change reshares the key in the founding's rounds. Pieces are encrypted to old shares, so destroying one destroys it. |

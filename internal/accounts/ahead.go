@@ -9,7 +9,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// A request is on the log a block before it is taken, and validators wait for their duties while it is.
+// A request is known before it is taken, if only from the proposal of its block, and validators wait for their duties while it is.
 // So a node works out beforehand all that it can. That is no part of the state, and changes only how long taking it takes.
 type ahead struct {
 	batches   map[*record.Batch]readBatch

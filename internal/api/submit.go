@@ -84,7 +84,7 @@ func (s *server) carryOnce(ctx context.Context, r *record.Request) (*client.Rece
 		err = <-synced
 	}
 	if err == nil && refusal != nil {
-		err = s.backend.Sync(ctx) // The hall takes this node's copy a block after that nonce.
+		err = s.backend.Sync(ctx) // The hall may take this node's copy a block after that nonce.
 	}
 	if err != nil {
 		return nil, unsure(err)

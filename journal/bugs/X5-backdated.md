@@ -33,4 +33,7 @@ The simulator does not wait, and the published figures of speed are from before 
 that median came near, and the next proposer then took it for its date, 2 s ahead. A clock that has been set back now reckons the last decision by the time that has passed, and no proposer goes by a median that is at a bound of the votes' times.
 `TestAMedianOfClocksThatHadJumpedDatesNoBlock` and a further row of the faulty proposer's test show the two.
 
+**Since then,** a question is [taken and drawn with its own block](../drawn-before-dated.md), and only dated by the next. `TestARequestIsDatedByTheBlockAfterItsOwn` asked that a question get no reply in its own block.
+It now asks that of a cancellation, and of a question behind it. It still asks that each bear the next block's date, and also that nobody see a question before then.
+
 A date is never surer than the honest clocks. A run in which they are a second slow, and a request is sent at noon, looks the same to every node as one in which they are right, and it was sent a second before.
