@@ -256,6 +256,7 @@ func BenchmarkCombine400(b *testing.B) {
 			}
 			snapshot := c.Snapshot()
 			for b.Loop() {
+				c.checked.Purge()
 				if err := c.Restore(snapshot); err != nil {
 					b.Fatal(err)
 				}
