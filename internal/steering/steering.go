@@ -33,7 +33,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
-	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -47,8 +46,8 @@ type Steering struct {
 	is       state
 	plans    plans
 	now      certificate.Moment
-	anyQueue bool   // in this block, some validator says that its model has one
-	hindered []bool // in this block, by validator
+	anyQueue bool        // in this block, some validator says that its model has one
+	hindered []hindrance // in this block, by validator
 
 	// The rest is room to work in, and holds nothing from one look at a hearing to the next.
 	latest      survey
@@ -98,7 +97,7 @@ func New(k *kernel.Kernel, settings Settings) *Steering {
 // Change follows the kernel into a new epoch. New keys are a new start, since
 // the old ones may have been in a thief's hands.
 func (s *Steering) Change(settings Settings, newKeys []record.Validator) {
-	s.settings = settings
+	s.settings = settings.filled()
 	newcomer := Validator{Absent: s.is.Roll.Called > 0}
 	for len(s.is.Validators) < len(s.k.Roster().Members) {
 		s.is.Validators = append(s.is.Validators, newcomer)
@@ -109,6 +108,7 @@ func (s *Steering) Change(settings Settings, newKeys []record.Validator) {
 	for i, a := range s.plans.alarms {
 		s.plans.at(a.slot).Alarm, s.plans.alarms[i].at = 0, 0
 	}
+	s.noteHindered()
 	s.drawLast()
 }
 
@@ -142,17 +142,7 @@ func (s *Steering) steerTouched() {
 }
 
 func (s *Steering) steerAll(hearings []*kernel.Hearing) {
-	for group := range slices.Chunk(hearings, prefetch.Group) {
-		s.prefetch(group)
-		for _, h := range group {
-			s.steer(h)
-		}
-	}
-}
-
-func (s *Steering) prefetch(group []*kernel.Hearing) {
-	kernel.Prefetch(group)
-	s.plans.prefetch(group)
+	kernel.LookAt(hearings, s.plans.prefetch, s.steer)
 }
 
 // find returns those of some hearings that are in memory. The list is good until the next call.
@@ -174,7 +164,8 @@ func (s *Steering) due(leavers *filter) []*kernel.Hearing {
 			due = append(due, h.ID())
 		}
 	}
-	for _, a := range s.plans.alarms {
+	for i := range s.plans.alarms {
+		a := &s.plans.alarms[i]
 		isDeserted := a.awaits&leaving != 0 && s.plans.at(a.slot).seated.meets(leavers) && s.seatsLeaver(s.k.Hearing(a.hearing))
 		if a.at <= s.now.Clock || isDeserted {
 			due = append(due, a.hearing)
@@ -214,7 +205,7 @@ func (s *Steering) Freeze() iter.Seq[[]byte] {
 
 // Restore returns the steering that a snapshot starts with, and what follows it.
 func Restore(k *kernel.Kernel, settings Settings, snapshot []byte) (_ *Steering, rest []byte, err error) {
-	s := &Steering{k: k, settings: settings, lean: map[string]int{}, now: k.Now()}
+	s := &Steering{k: k, settings: settings.filled(), lean: map[string]int{}, now: k.Now()}
 	rest, err = record.DecodeFirst(snapshot, &s.is)
 	for id, p := range s.is.Plans {
 		h := k.Hearing(id)
@@ -225,5 +216,7 @@ func Restore(k *kernel.Kernel, settings Settings, snapshot []byte) (_ *Steering,
 		s.plans.keep(h, s.plans.of(h))
 	}
 	s.is.Plans = nil
+	s.noteHindered() // Seats may be foreseen before the next block.
+	s.noteHindered()
 	return s, rest, err
 }
