@@ -12,7 +12,7 @@ import (
 
 // IsOfAppeals reports whether a batch has appeals and nothing else, as those have that an outbox demands.
 func IsOfAppeals(b *record.Batch) bool {
-	return len(b.Requests) > 0 && b.Len() == len(b.Requests) && !slices.ContainsFunc(b.Requests, waits)
+	return len(b.Requests) > 0 && b.Len() == len(b.Requests) && !slices.ContainsFunc(b.Requests, func(r record.Request) bool { return r.Kind != record.Appeal })
 }
 
 // ForeseeAppeals returns this validator's duties in the appeals of an entry that is on its way to a block at some height.
