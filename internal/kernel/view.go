@@ -42,8 +42,12 @@ func (k *Kernel) dispute(q *Question, disputed bool) {
 	q.is.Disputed = disputed
 }
 
-// Census returns the present one.
-func (k *View) Census() Census { return k.is.Census }
+// Census returns the present one. Like every reader, it passes over the questions that have yet to get their dates.
+func (k *View) Census() Census {
+	census := k.is.Census
+	census.Pending -= len(k.is.Undated)
+	return census
+}
 
 // Touched returns, in order, the hearings to which something has happened since it was last called. The list is good until the next call.
 func (k *Kernel) Touched() []*Hearing {
@@ -164,10 +168,8 @@ func (h *Hearing) Seat(i int) Seat {
 	return Seat{h.order[i], step.trouble, step.stage, step.since}
 }
 
-// Timing returns the height at which a seat came to its stage, and how long it took to commit or, if it has, to reveal.
-func (h *Hearing) Timing(seat int) (height uint64, took certificate.Clock) {
-	return h.steps[seat].height, h.steps[seat].took
-}
+// ClosedAt returns the height at which a seat's commitment was closed, or 0.
+func (h *Hearing) ClosedAt(seat int) uint64 { return h.is.Record.Seats[seat].Closed }
 
 // Vote returns what a seat revealed, or nil. The caller must not change it.
 func (h *Hearing) Vote(seat int) record.Vote { return h.is.Record.Vote(seat) }
@@ -461,7 +463,7 @@ func (k *View) Stands(id record.QuestionID) (owner string, accepted bool) {
 // Question returns a copy of one that has not ended, or nil.
 func (k *View) Question(id record.QuestionID) *Open {
 	q := k.peek(id)
-	if q == nil || q.is.Record.Limits.Check {
+	if q == nil || q.is.Record.Limits.Check || q.undated {
 		return nil
 	}
 	o := &Open{Question: q.copy(), KeptWaiting: q.is.KeptWaiting}
@@ -515,7 +517,7 @@ func (k *View) OnDocket(contract string) iter.Seq[*certificate.Question] {
 // no order. The caller must neither change nor keep them.
 func (k *View) InMemory(yield func(*certificate.Question) bool) {
 	for _, q := range k.questions {
-		if !yield(&q.is.Record) {
+		if !q.undated && !yield(&q.is.Record) {
 			return
 		}
 	}
