@@ -12,10 +12,10 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/cli/explain"
-	"github.com/tallyhall/tallyhall/internal/config"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/node/doctor/exam"
+	"github.com/tallyhall/tallyhall/internal/node/home"
 )
 
 // realModel returns the settings for the server that scripts/real-model starts. Its model is too weak to judge
@@ -28,7 +28,7 @@ func realModel(t *testing.T) model.Config {
 	if address == "" {
 		t.Skip("TALLYHALL_REAL_MODEL is not set")
 	}
-	return model.Config{BaseURL: address, Name: "small", MaxTokens: 300, Timeout: config.Duration(10 * time.Minute), Parameters: map[string]any{"temperature": 0}}
+	return model.Config{BaseURL: address, Name: "small", MaxTokens: 300, Parameters: map[string]any{"temperature": 0}}
 }
 
 // A model that answers readily gains on reports and loses on silent pages, so the two are counted apart.
@@ -57,16 +57,20 @@ func TestARealModelReadsReports(t *testing.T) {
 	}
 }
 
+// The validators are told only where their model is. All four share its one slot, and must learn its pace and its context.
 func TestARealModelSettlesAClaim(t *testing.T) {
 	cfg := realModel(t)
-	l := networkOn(t, cfg)
-	_, err := l.Client.Publish(l.ctx, []byte(addressed+"patience: 30m\n"))
+	l := networkOn(t, model.Config{BaseURL: cfg.BaseURL, Name: cfg.Name})
+	_, err := l.Client.Publish(l.ctx, []byte(addressed))
 	l.check(err)
 	p := l.press("orlo")
 	l.create("addressed", "orlo", map[string]any{"pages": []string{p.publish(0, closedFor(53)), p.publish(1, closedFor(53))}})
 	q, _ := l.wait(l.claim("orlo", "claim"), client.UntilFinal)
 	l.expectTrueWords(fmt.Sprintf("The claim: %s %s", explain.Status(q), q.Answer), `"hours":53`)
+}
 
+func TestARealModelTriesATemplate(t *testing.T) {
+	cfg, l := realModel(t), lab{T: t, ctx: t.Context()}
 	panel := filepath.Join(t.TempDir(), "panel.yaml")
 	entry, _ := json.Marshal(struct {
 		model.Config
@@ -85,7 +89,7 @@ func networkOn(t *testing.T, cfg model.Config) lab {
 	t.Cleanup(l.Stop)
 	for _, n := range l.Cluster.Nodes {
 		n.Stop()
-		n.Home.Settings.Model, n.Home.Settings.Slots = cfg, 1
+		n.Home.Settings.Model, n.Home.Settings.Slots = cfg, home.DefaultSlots
 		l.check(n.Home.SaveSettings())
 		l.check(n.Start())
 		l.check(n.WaitReady(l.ctx))

@@ -69,7 +69,7 @@ operators DIR/NAME.card, and then see: tallyhall found join, or tallyhall change
 	flags.StringVar(&parameters, "model-parameters", "", `a JSON object to lay over each request, such as {"temperature": 0}`)
 	flags.StringVar(&settings.Web.Proxy, "proxy", "", "a proxy to fetch pages through")
 	flags.StringVar(&settings.Web.Contact, "web-contact", "", "where a site's owner can reach you, such as mailto:ops@example.com; it goes in the User-Agent")
-	flags.IntVar(&settings.Slots, "slots", 128, "the most calls that its model may be sent at once; it learns how many its provider can take")
+	flags.IntVar(&settings.Slots, "slots", home.DefaultSlots, "the most calls that its model may be sent at once; it learns how many its provider can take")
 	// --encrypt protects the keys on a stolen disk. It is off since the node then needs the passphrase to start: give it if you can
 	// keep that on another disk. Not measured; the nearest entry is journal/bugs/N4-decrypt-destroys-keys.md.
 	flags.BoolVar(&encrypt, "encrypt", false, "encrypt its keys, with the passphrase in the file that $"+home.PassphraseVariable+" names")

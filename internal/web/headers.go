@@ -51,8 +51,16 @@ func countUnder(header http.Header, endings ...string) (most int64) {
 	return most
 }
 
+// isUsual has the headers that nearly every reply has, and that say nothing of other pages.
+var isUsual = map[string]bool{
+	"Content-Type": true, "Content-Length": true, "Content-Encoding": true, "Date": true, "Server": true, "Cache-Control": true, "Etag": true, "Last-Modified": true, "Vary": true,
+}
+
 // endsIn goes by the last words of a header's name, since each service has a prefix of its own.
 func endsIn(name string, endings ...string) bool {
+	if isUsual[name] {
+		return false
+	}
 	name = keySeparators.Replace(strings.ToLower(name))
 	return slices.ContainsFunc(endings, func(ending string) bool { return strings.HasSuffix(name, ending) })
 }
@@ -105,7 +113,7 @@ const (
 
 // isStale reports whether a cache says that it could not renew a copy, or that copy is far past its lifetime (RFC 9111, 4.2).
 func isStale(header http.Header, now time.Time) bool {
-	all := func(name string) string { return strings.ToLower(strings.Join(header.Values(name), ", ")) }
+	all := func(name string) string { return strings.ToLower(strings.Join(header[name], ", ")) }
 	if staleWarning.MatchString(all("Warning")) || strings.Contains(all("Cf-Cache-Status")+all("X-Cache-Status")+all("X-Cache"), "stale") {
 		return true
 	}
@@ -118,7 +126,7 @@ func isStale(header http.Header, now time.Time) bool {
 	if err != nil {
 		sent = now
 	}
-	if lifetime := lifetimeOf(header.Get("Expires"), sent, all("CDN-Cache-Control"), all("Surrogate-Control"), control); lifetime > 0 {
+	if lifetime := lifetimeOf(header.Get("Expires"), sent, all("Cdn-Cache-Control"), all("Surrogate-Control"), control); lifetime > 0 {
 		return age-lifetime > renewalGrace || max(now.Sub(sent), 0)-lifetime > unknownGrace
 	}
 	// Hosts that purge their caches at each change give any age, with the promise to serve nothing stale.
@@ -133,6 +141,9 @@ func lifetimeOf(expires string, sent time.Time, controls ...string) time.Duratio
 				return secondsIn(match[1])
 			}
 		}
+	}
+	if expires == "" {
+		return 0
 	}
 	end, _ := http.ParseTime(expires) // What is no date is in the past.
 	return end.Sub(sent)

@@ -70,8 +70,11 @@ func (f *Fetcher) parseInPool(ctx context.Context, request source.Request, d dow
 		page = f.parseRedacted(ctx, request, d, body, contentType, l)
 		l.lacksRows = request.Select.Format == "" && lacksRows(body, d.rows)
 	}
-	next := quickLane
-	err := f.work(ctx, d, quickLane, func(ctx context.Context) {
+	next, work := quickLane, f.work
+	if len(d.body) <= smallPage && !isPacked(d.body) && len(l.styles) == 0 {
+		work = f.workInPlace
+	}
+	err := work(ctx, d, quickLane, func(ctx context.Context) {
 		body, contentType, err := unpack(d.body, d.contentType, min(quickPage, f.maxBytes))
 		switch {
 		case pdf.Is(body):
@@ -105,6 +108,21 @@ func (f *Fetcher) work(ctx context.Context, d download, in lane, job func(contex
 	return f.workAfter(ctx, d, in, nil, job)
 }
 
+// workInPlace is [Fetcher.work] for a job that is too small to be late. It spares a goroutine, a timer and two wakings.
+func (f *Fetcher) workInPlace(ctx context.Context, d download, in lane, job func(context.Context)) error {
+	release, err := f.awaitWorker(ctx, d, in, parseTimeout)
+	if err != nil {
+		return source.Busy
+	}
+	defer release()
+	return survive(func() { job(ctx) })
+}
+
+// awaitWorker outlasts the longest job ahead.
+func (f *Fetcher) awaitWorker(ctx context.Context, d download, in lane, timeout time.Duration) (release func(), _ error) {
+	return f.pool[in].AwaitFor(ctx, timeout*3/2, applicationOf(ctx), f.siteOf(d.address).name)
+}
+
 var preparations = map[lane]func(context.Context) error{pdfLane: pdf.Prepare}
 
 // workAfter first has the worker prepare, if need be. That takes none of the job's time, and is no fault of the page's.
@@ -113,7 +131,7 @@ func (f *Fetcher) workAfter(ctx context.Context, d download, in lane, prepare fu
 	if in == pdfLane {
 		timeout = pdf.Timeout
 	}
-	release, err := f.pool[in].AwaitFor(ctx, timeout*3/2, applicationOf(ctx), f.siteOf(d.address).name) // It outlasts the longest job ahead.
+	release, err := f.awaitWorker(ctx, d, in, timeout)
 	if err != nil {
 		return source.Busy
 	}

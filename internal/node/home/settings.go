@@ -35,7 +35,7 @@ type Settings struct {
 
 	Web   web.Config   `json:"web"`
 	Model model.Config `json:"model"`
-	Slots int          `json:"slots"` // pages that the model can be reading at once
+	Slots int          `json:"slots"` // the most calls that the model may be sent at once
 
 	Webhooks webhook.Config `json:"webhooks,omitzero"`
 
@@ -98,3 +98,6 @@ func (s *Settings) Logger(w io.Writer) *slog.Logger {
 	}
 	return slog.New(handler).With("validator", s.Self)
 }
+
+// DefaultSlots is only a ceiling, since a validator learns how many calls its provider can take.
+const DefaultSlots = 128

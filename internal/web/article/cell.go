@@ -20,6 +20,9 @@ var tagOfRole = byWord(map[atom.Atom]string{
 
 // claimedTag returns an element's tag, or that of the part of a table whose role it has.
 func claimedTag(n *html.Node) atom.Atom {
+	if len(n.Attr) == 0 {
+		return n.DataAtom
+	}
 	switch n.DataAtom {
 	case 0, atom.Div, atom.Span, atom.Section, atom.P, atom.A, atom.Ul, atom.Ol, atom.Li, atom.Dl, atom.Dt, atom.Dd, atom.Time, atom.Strong, atom.B:
 		if tag := tagOfRole[attribute(n, "role")]; tag != 0 {

@@ -184,7 +184,7 @@ func quotedSigns(value string) (kinds signKinds) {
 }
 
 func (t *tree) isDrawnOn(n *html.Node) bool {
-	return t.generated[edge{n, false}].isDrawn || t.generated[edge{n, true}].isDrawn
+	return len(t.generated) > 0 && (t.generated[edge{n, false}].isDrawn || t.generated[edge{n, true}].isDrawn)
 }
 
 // drawnCrosses are those of Font Awesome, and the signs that pass for one.
@@ -199,6 +199,9 @@ func isTelling(text string) bool {
 
 // writeGenerated believes a sign that all rules agree on. Words may only object, since a rule may be for a state that the page is not in.
 func (s *sifter) writeGenerated(at edge, in setting) {
+	if len(s.tree.generated) == 0 {
+		return
+	}
 	g := s.tree.generated[at]
 	if g.mayInherit&tickSign != 0 && in&namesTick != 0 {
 		g.mayBe, g.isUnsure = g.mayBe|tickSign, true

@@ -89,11 +89,14 @@ const (
 	maxHeadline = 400
 )
 
-// sharedBytes measures the words of a text that are in a title.
-func sharedBytes(text, title string) (shared int) {
+// sharedBytes measures the words of a text that are in a title. It returns 0 once they cannot come to the least that would matter.
+func sharedBytes(text, title string, least int) (shared int) {
+	most := len(text) + 1
 	for word := range strings.FieldsSeq(text) {
 		if strings.Contains(title[:min(len(title), maxHeadline)], strings.TrimRight(word, ".…")) {
 			shared += len(word) + 1
+		} else if most -= len(word) + 1; most < least {
+			return 0
 		}
 	}
 	return shared
@@ -102,12 +105,12 @@ func sharedBytes(text, title string) (shared int) {
 func (o *outline) meritAsHeadline(l line, titles []string) (merit int) {
 	text := strings.ToLower(string(o.textOf(l)))
 	for _, title := range titles {
-		if mostShared := len(text) + 1; 5*mostShared < 2*len(title) {
-			continue
-		}
-		shared := sharedBytes(text, title)
 		// It must be most of a heading or all of another line, and more of the title than the site's name is.
-		if (shared >= len(text) || l.in&inHeading != 0 && 10*shared >= 7*len(text)) && 5*shared >= 2*len(title) {
+		least := len(text)
+		if l.in&inHeading != 0 {
+			least = (7*len(text) + 9) / 10
+		}
+		if least = max(least, (2*len(title)+4)/5); least <= len(text)+1 && sharedBytes(text, title, least) >= least {
 			merit = 4
 		}
 	}

@@ -109,8 +109,8 @@ func settingOfStyle(style *style) setting {
 }
 
 // settingOf returns what an element and its marks say of it.
-func (s *sifter) settingOf(n *html.Node) (own setting, more extras) {
-	tag, marks := s.actingTag(n), s.marks[n]
+func (s *sifter) settingOf(n *html.Node, tag atom.Atom) (own setting, more extras) {
+	marks := s.marks[n]
 	isMuted, isIcon, holdsFacts := false, tag == atom.I, false
 	for _, a := range n.Attr {
 		if tag == n.DataAtom && (strings.HasPrefix(a.Key, "aria-col") || strings.HasPrefix(a.Key, "aria-row")) {

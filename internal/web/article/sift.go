@@ -53,9 +53,11 @@ type element struct {
 }
 
 func sift(t *tree) *outline {
-	s := &sifter{outline: newOutline(), marks: t.marks, open: make([]element, 1, 32), tables: []table{{}}, rows: map[*html.Node][]string{}}
+	s := &sifter{outline: newOutline(), marks: t.marks, tables: []table{{}}, rows: map[*html.Node][]string{}}
 	s.tree, s.cut, s.beside = t, t.cut, map[*html.Node]bool{}
+	s.open = append(t.open[:0], element{})
 	s.walk(t.root)
+	t.open = s.open
 	s.endLine()
 	s.parts[0].to = len(s.lines)
 	for i := range s.parts {
@@ -102,14 +104,15 @@ func (s *sifter) innermost() *element { return &s.open[len(s.open)-1] }
 
 func (s *sifter) push(n *html.Node) {
 	around := s.innermost().setting
-	own, more := s.settingOf(n)
-	e := element{node: n, items: s.innermost().items, tag: s.actingTag(n), setting: around | own, part: s.innermost().part, datetime: more.datetime}
+	tag := s.actingTag(n)
+	own, more := s.settingOf(n, tag)
+	e := element{node: n, items: s.innermost().items, tag: tag, setting: around | own, part: s.innermost().part, datetime: more.datetime}
 	e.isBuried = s.innermost().isBuried || isBuried(n, own)
 	e.tablePart = s.innermost().tablePart
 	if e.tag == atom.Table || e.tag == atom.Tr || isCell(e.tag) {
 		e.tablePart = e.tag
 	}
-	s.breakAt(e, around, false)
+	s.breakAt(&e, around, false)
 	if e.setting&comments == 0 || e.tag == atom.Meta || e.tag == atom.Script || s.marks[n]&dating != 0 {
 		s.head.read(n, around)
 		s.head.noteTime(n, more.property, s.marks[n]&dating != 0, e.part)
@@ -119,7 +122,7 @@ func (s *sifter) push(n *html.Node) {
 		var before joint
 		before, e.after = s.jointsOf(n, own)
 		s.cross(edge{n, false}, before, own)
-		s.enter(&e, more, around)
+		s.enter(&e, &more, around)
 	}
 	if e.setting&unseen == 0 && !isVoid(e.tag) {
 		s.parts = append(s.parts, part{node: n, tag: n.DataAtom, parent: e.part, own: own, from: len(s.lines), shape: s.parts[e.part].shape.with(n.DataAtom, more.hash), names: more.hash, label: more.label})
@@ -134,7 +137,7 @@ func (s *sifter) push(n *html.Node) {
 }
 
 // enter does what a browser's layout would, where text alone would mislead.
-func (s *sifter) enter(e *element, more extras, around setting) {
+func (s *sifter) enter(e *element, more *extras, around setting) {
 	switch e.tag {
 	case atom.Table:
 		s.endLine()
@@ -187,7 +190,7 @@ func (s *sifter) enter(e *element, more extras, around setting) {
 	}
 }
 
-func (s *sifter) leave(e element, around setting) {
+func (s *sifter) leave(e *element, around setting) {
 	if s.joint == exponent && e.setting&^around&raised != 0 { // It was empty.
 		s.joint = noJoint
 	}
@@ -221,9 +224,9 @@ func (s *sifter) pop() {
 		s.links[closed.link-1].to = len(s.text)
 	}
 	if around&unseen == 0 {
-		s.leave(closed, around)
+		s.leave(&closed, around)
 	}
-	s.breakAt(closed, around, true)
+	s.breakAt(&closed, around, true)
 	if closed.node.DataAtom == atom.Li {
 		s.marker = marker{}
 	}
@@ -254,7 +257,7 @@ func (s *sifter) settleTime(e element) {
 
 // breakAt ends the line at the edge of a block. A table's row stays on one
 // line, so that each value stays beside its label.
-func (s *sifter) breakAt(e element, around setting, isEnd bool) {
+func (s *sifter) breakAt(e *element, around setting, isEnd bool) {
 	const longCell = 200 // bytes; a table with such cells lays out a page
 	switch {
 	case e.setting&^around&declared != 0, e.setting&^around&inButton != 0 && around&unseen == 0: // No line is partly own text.
@@ -265,7 +268,7 @@ func (s *sifter) breakAt(e element, around setting, isEnd bool) {
 	case around&inRow != 0 && e.tag != atom.Tr && e.tag != atom.H1 && len(s.text)-s.table().cellAt < longCell:
 		s.write(" ", around)
 		if e.setting&(doubted|unseen) == 0 && (e.tag != atom.Br || !isEnd) {
-			s.endCellLine(e)
+			s.endCellLine(*e)
 		}
 	default:
 		s.endLine()

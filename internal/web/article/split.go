@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"hash/maphash"
 	"slices"
-	"sort"
 	"strings"
 
 	"golang.org/x/net/html/atom"
@@ -306,6 +305,13 @@ func (o *outline) isProse(l line) bool {
 }
 
 func isAmong(lines []line, l line) bool {
-	_, found := sort.Find(len(lines), func(i int) int { return l.from - lines[i].from })
-	return found
+	from, to := 0, len(lines)
+	for from < to { // A search of the library's would copy a line at each step.
+		if middle := (from + to) / 2; lines[middle].from < l.from {
+			from = middle + 1
+		} else {
+			to = middle
+		}
+	}
+	return from < len(lines) && lines[from].from == l.from
 }

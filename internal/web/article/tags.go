@@ -2,6 +2,7 @@ package article
 
 import (
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
@@ -10,9 +11,12 @@ import (
 // tagName returns the name in a start or end tag.
 func tagName(tag string) string {
 	name := strings.TrimPrefix(tag[len("<"):], "/")
-	end := 0
-	for end < len(name) && name[end] > ' ' && name[end] != '>' && name[end] != '/' {
-		end++
+	end, isLower := 0, true
+	for ; end < len(name) && name[end] > ' ' && name[end] != '>' && name[end] != '/'; end++ {
+		isLower = isLower && !isCapital(name[end]) && name[end] < utf8.RuneSelf
+	}
+	if isLower {
+		return name[:end]
 	}
 	return strings.ToLower(name[:end])
 }

@@ -42,6 +42,7 @@ type tree struct {
 	// A page has thousands of these, so they come from arrays that the next page uses again.
 	nodes      []html.Node
 	attributes []html.Attribute
+	open       []element // for the [sifter]
 }
 
 var trees = sync.Pool{New: func() any { return new(tree) }}
@@ -50,7 +51,8 @@ func (t *tree) release() {
 	clear(t.nodes)
 	clear(t.attributes)
 	clear(t.elements)
-	*t = tree{nodes: t.nodes[:0], attributes: t.attributes[:0], memos: t.memos, index: t.index.emptied(), elements: t.elements[:0]}
+	clear(t.open[:cap(t.open)])
+	*t = tree{open: t.open, nodes: t.nodes[:0], attributes: t.attributes[:0], memos: t.memos, index: t.index.emptied(), elements: t.elements[:0]}
 	trees.Put(t)
 }
 
