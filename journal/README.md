@@ -101,6 +101,8 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [contracts](contracts.md) | Templates are typed CEL whose cost is bounded before it runs. Forgive a model's style, and never guess. |
 | [extraction](extraction.md) | Extract a page in one pass with no tree, fence it off in the prompt, and call models over HTTP/2. |
 | [faults-of-models](faults-of-models.md) | A reply counts only if the model had the whole prompt and ended by itself. `doctor` sets an exam of 80 pages. |
+| [fitting-a-provider](fitting-a-provider.md) | A validator learns its provider's context, timeout and slots, and a failed probe loses no reply. Slow models went from no answers to all. |
+| [style-sheets](style-sheets.md) | Keep a sheet for as long as its headers allow, and charge a page with its own sheets one turn. An appeal fetches them afresh. |
 | [one-payment](one-payment.md) | Settle each answer once, by a pure function with a built-in limit. Nothing is replayed or owed. |
 | [moves](moves.md) | A policy gets a new template or sources as a new edition, and keeps its paid incidents. 5,000 move in 2 to 3 s. |
 | [authors](authors.md) | A bare template name is always version 1. `try` runs stubs that read the author's real pages. |
