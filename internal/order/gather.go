@@ -10,7 +10,7 @@ import (
 // reader's work between every two blocks, and longer blocks bring more of that work. So waiting pays only while the reader is
 // mostly idle. The shares at which that changes were measured in journal/spreading-ahead.md.
 const (
-	heavyShare, lightShare = 1.0 / 3, 1.0 / 4
+	heavyShare, lightShare = 0.4, 0.3
 	// workloadMemory is about how far back the share is reckoned.
 	workloadMemory = 4 * time.Second
 )

@@ -20,10 +20,10 @@ func TestAWorkloadTurnsHeavyAndLightAgainOnlyWellBelow(t *testing.T) {
 	}{
 		{"a light load", 100, 0.15, false},
 		{"a pause of five seconds", 1, 20, false},
-		{"a rising load", 100, 0.3, false},
-		{"a heavy one", 100, 0.4, true},
-		{"a falling one", 100, 0.3, true},
-		{"a light one again", 100, 0.2, false},
+		{"a rising load", 100, 0.35, false},
+		{"a heavy one", 100, 0.45, true},
+		{"a falling one", 100, 0.35, true},
+		{"a light one again", 100, 0.25, false},
 	} {
 		for range stretch.blocks {
 			date = date.Add(interval)

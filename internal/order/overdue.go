@@ -7,10 +7,10 @@ import (
 )
 
 // A first round's timeout must allow for a proposer that gathers for as long as it may, which is most of a second in a large network.
-// A proposer that has stopped since it was asked whether it is there would cost all of that. So a node whose proposal is overdue
-// asks again, and stops waiting if there is no answer.
+// A proposer that has stopped since it was asked whether it is there would cost all of that, and so would one that is still catching up.
+// So a node whose proposal is overdue asks again, and stops waiting unless the proposer answers that it has reached this height.
 //
-// Only silence on the node's own link to the proposer counts. Faulty relays can withhold a stream, but that merely prompts the question.
+// Only what comes on the node's own link to the proposer counts. Faulty relays can withhold a stream, but that merely prompts the question.
 // Later rounds keep their timeouts, so a network that misjudges every first proposer still decides.
 
 // watchProposer returns once a height's first proposal has come, or its proposer has answered, or has been passed over.
@@ -28,13 +28,18 @@ func (c *courier) watchProposer(at position) {
 		}
 	}
 	asked := time.Now()
-	way.ask(position{})
-	if !sleep(c.ctx, limit) || way.hasAnsweredSince(asked) {
-		return
+	for range 2 { // Its first answer may come just before it gets the last block.
+		if !way.owesAnswer() {
+			way.ask(position{})
+		}
+		if !sleep(c.ctx, limit/2) || way.hasAnswered(asked, at.height) {
+			return
+		}
+		if _, awaited := c.gossip.awaitsProposal(at); !awaited {
+			return
+		}
 	}
-	if _, awaited := c.gossip.awaitsProposal(at); awaited {
-		timeOut(c.consensus, at, cstypes.RoundStepPropose)
-	}
+	timeOut(c.consensus, at, cstypes.RoundStepPropose)
 }
 
 // missesStream reports whether the last block came as a stream, and none has begun for this height. It should have by now.
@@ -52,8 +57,9 @@ func (g *gossip) awaitsProposal(at position) (stirred time.Time, awaited bool) {
 	return g.spreadAt(at).stirred, g.at == at && g.open.blocks[at.round] == nil
 }
 
-func (r *route) hasAnsweredSince(t time.Time) bool {
+// hasAnswered reports whether a member has said, since some time, that it has reached a height.
+func (r *route) hasAnswered(since time.Time, height int64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !r.answered.Before(t)
+	return !r.answered.Before(since) && r.stand.height >= height
 }

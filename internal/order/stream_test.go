@@ -425,6 +425,22 @@ func TestAProposerThatStopsJustBeforeItsTurnIsSoonPassedOver(t *testing.T) {
 	}
 }
 
+// A node that has just been paused answers at once, but cannot propose until it has caught up.
+func TestAProposerThatAnswersFromAnEarlierHeightIsSoonPassedOver(t *testing.T) {
+	virtual.Parallel(t, func(t *testing.T) {
+		n := newBusyNetwork(t, func(*Config) {})
+		behind := n.roster.turns[(slices.Index(n.roster.turns, 0)+1)%n.roster.size()]
+		n.stop(behind)
+		answerRollCalls(t, n.configs[behind])
+		first := n.nodes[0].Head() + 3*uint64(n.roster.size())
+		for height := first; height < first+uint64(n.roster.size()); height++ {
+			if took := n.block(0, height+1).Time.Sub(n.block(0, height).Time); took > longestGathering {
+				t.Errorf("block %d came after %v", height+1, took)
+			}
+		}
+	})
+}
+
 func TestAProposerThatAnswersMayGatherForAsLongAsEver(t *testing.T) {
 	virtual.Parallel(t, func(t *testing.T) {
 		n := newBusyNetwork(t, func(cfg *Config) {

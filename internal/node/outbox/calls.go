@@ -38,7 +38,7 @@ func (o *Outbox) LastCall() {
 // isWorthABatch reports whether what is ready would hold up the next block for longer than
 // every node takes to check one more signature. See journal/spreading-ahead.md.
 func (o *Outbox) isWorthABatch() bool {
-	const leastBytes, commitBytes, requestHeadBytes = 1000, 32, 128
+	const leastBytes, commitBytes, requestHeadBytes = 1000, 22, 70 // as they are packed
 	return len(o.waiting.Commits)*commitBytes+o.ordinary.requests*requestHeadBytes+o.ordinary.bytes >= leastBytes
 }
 
