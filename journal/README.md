@@ -69,6 +69,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [closing-the-log](closing-the-log.md) | Halt consensus between two steps, and only then stop it. CometBFT's own way could hang for ever. |
 | [seals](seals.md) | Every node combines every seal, so there is no single combiner to wait for or to trust. |
 | [seals-beside-the-log](seals-beside-the-log.md) | Flood each seal as soon as it is combined. Seats read on it at once, but a proof waits until two thirds hold its block. |
+| [drawn-before-dated](drawn-before-dated.md) | A question is taken and drawn with the block that carries it, and dated by the next. One whose hearing could turn on the date waits for it. |
 | [founding](founding.md) | Operators generate the seal's key together, through a shared folder. |
 | [membership](membership.md) | What the hall and the node do when an epoch begins. Open ballots keep their bars, and the new set signs what is unsealed. A tenth of 100 were replaced at the peak, with a clean history. |
 | [resharing](resharing.md) | A change reshares the key in the founding's rounds. Pieces are encrypted to old shares, so destroying one destroys it. |
@@ -100,6 +101,8 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [contracts](contracts.md) | Templates are typed CEL whose cost is bounded before it runs. Forgive a model's style, and never guess. |
 | [extraction](extraction.md) | Extract a page in one pass with no tree, fence it off in the prompt, and call models over HTTP/2. |
 | [faults-of-models](faults-of-models.md) | A reply counts only if the model had the whole prompt and ended by itself. `doctor` sets an exam of 80 pages. |
+| [fitting-a-provider](fitting-a-provider.md) | A validator learns its provider's context, timeout and slots, and a failed probe loses no reply. Slow models went from no answers to all. |
+| [style-sheets](style-sheets.md) | Keep a sheet for as long as its headers allow, and charge a page with its own sheets one turn. An appeal fetches them afresh. |
 | [one-payment](one-payment.md) | Settle each answer once, by a pure function with a built-in limit. Nothing is replayed or owed. |
 | [moves](moves.md) | A policy gets a new template or sources as a new edition, and keeps its paid incidents. 5,000 move in 2 to 3 s. |
 | [authors](authors.md) | A bare template name is always version 1. `try` runs stubs that read the author's real pages. |

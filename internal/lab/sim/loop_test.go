@@ -33,7 +33,7 @@ func TestAClosedLoopMakesBlocksGrowWithWhatTheirBytesCost(t *testing.T) {
 }
 
 func TestALoopTakesOnlyCostsThatItKnows(t *testing.T) {
-	if l := must(ParseLoop("far=240ms,lobby=false")); l.Far != 240*time.Millisecond || l.Lobby || l.Spread != must(ParseLoop("real")).Spread {
+	if l := must(ParseLoop("far=240ms,lobby=true")); l.Far != 240*time.Millisecond || !l.Lobby || l.Spread != must(ParseLoop("real")).Spread {
 		t.Errorf("got %+v", l)
 	}
 	for _, bad := range []string{"fast", "far=-1s", "cap=0", "early=-1", "backlog=NaN", "far=soon"} {
