@@ -12,6 +12,8 @@ const (
 	heartbeat = 250 * time.Millisecond
 	// A peer that sends nothing for this long is dropped.
 	peerPatience = 2 * time.Second
+	// relayPatience is a few times what it takes to write to all peers. See [gossip.relayFirst].
+	relayPatience = 2 * time.Millisecond
 )
 
 // A peer is the far end of a gossip link. The gossip's mutex guards it.
@@ -130,7 +132,6 @@ func (g *gossip) speak(p *peer) {
 // The writers that it has woken wait behind the caller until another core is free, which on a busy node would add that work to every hop.
 // To yield instead would put the caller behind all else that the node has to do.
 func (g *gossip) relayFirst() {
-	const patience = 2 * time.Millisecond
 	g.mu.Lock()
 	written := make(chan struct{}, len(g.peers))
 	for _, p := range g.peers {
@@ -139,7 +140,7 @@ func (g *gossip) relayFirst() {
 	g.wakePeers()
 	g.mu.Unlock()
 
-	limit := time.NewTimer(patience)
+	limit := time.NewTimer(relayPatience)
 	defer limit.Stop()
 	for range cap(written) {
 		select {

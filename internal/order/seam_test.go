@@ -235,3 +235,28 @@ func testSeamAHeightBeginsThoughTheClockStepsBack(t *testing.T) {
 	c.order(0, 1, 2)
 	c.agree(0, 1, 2)
 }
+
+type signingSyncs struct {
+	unwatched
+	count, ofLastBlock atomic.Int64
+}
+
+func (s *signingSyncs) Wrote(_ time.Duration, toSign bool) {
+	if toSign {
+		s.count.Add(1)
+	} else {
+		s.ofLastBlock.Store(s.count.Swap(0))
+	}
+}
+
+// The mark is synced for the proposal and both votes, and the notes only for the precommit.
+func TestSeamAFirstProposalWaitsForNoNotes(t *testing.T) {
+	virtual.Parallel(t, func(t *testing.T) {
+		c, syncs := newCluster(t, 1), new(signingSyncs)
+		c.configs[0].Watch = syncs
+		c.run().order(0, 0)
+		if n := syncs.ofLastBlock.Load(); n != 4 {
+			t.Errorf("a proposer waited for %d syncs to sign, and needs 4", n)
+		}
+	})
+}

@@ -262,3 +262,19 @@ func testOneDeafTellerDelaysNoVotes(t *testing.T) {
 		t.Errorf("it flooded its votes %d times", late)
 	}
 }
+
+func TestRelayingFirstWaitsForThePeersWritersButNotForLong(t *testing.T) {
+	virtual.Parallel(t, func(t *testing.T) {
+		c := newCluster(t, 4).run()
+		g, began := c.nodes[0].gossip, time.Now()
+		if g.relayFirst(); time.Since(began) > 0 {
+			t.Errorf("with every writer free, it waited for %v", time.Since(began))
+		}
+		g.mu.Lock()
+		g.peers = append(g.peers, &peer{link: &mesh.Link{}}) // whose writer is stuck
+		g.mu.Unlock()
+		if g.relayFirst(); time.Since(began) != relayPatience {
+			t.Errorf("with one writer stuck, it waited for %v", time.Since(began))
+		}
+	})
+}
