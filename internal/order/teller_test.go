@@ -239,25 +239,22 @@ func testLyingTellersCannotKeepANodeFromAnHonestTally(t *testing.T) {
 	}
 }
 
-// With the proposer for its only teller, a round in which that can send but not hear would wait for the flood, twice.
-func TestOneDeafTellerDelaysNoVotes(t *testing.T) {
-	virtual.Parallel(t, testOneDeafTellerDelaysNoVotes)
+// With the proposer for its only teller, each of the idle one's rounds would wait for the flood, twice.
+func TestOneIdleTellerDelaysNoVotes(t *testing.T) {
+	virtual.Parallel(t, testOneIdleTellerDelaysNoVotes)
 }
 
-func testOneDeafTellerDelaysNoVotes(t *testing.T) {
-	c, watch := newCluster(t, 13), new(failedRounds)
-	r := newRoster(c.configs[0])
-	deaf, reader := r.turns[5], r.turns[6]
+func testOneIdleTellerDelaysNoVotes(t *testing.T) {
+	const size, idle, reader = 9, 0, 1
+	c, watch := newCluster(t, size), new(failedRounds)
 	c.configs[reader].Watch = watch
-	c.wire()
-	c.run()
-	calls, callers := r.neighbours(deaf, usualPeers)
-	c.partition(func(a, b int) bool {
-		return (a == deaf) != (b == deaf) && !slices.Contains(append(calls, callers...), a+b-deaf)
-	})
-	c.block(reader, c.nodes[reader].Head()+13)
+	c.start(idle)
+	c.nodes[idle].gossip.told = newSieve(keptBack) // which nobody runs
+	c.start(c.all()[1:]...)
+	c.awaitVoting(c.all()...)
+	c.block(reader, c.nodes[reader].Head()+size)
 	watch.late.Store(0)
-	c.block(reader, c.nodes[reader].Head()+26)
+	c.block(reader, c.nodes[reader].Head()+2*size)
 	if late := watch.late.Load(); late > 0 {
 		t.Errorf("it flooded its votes %d times", late)
 	}
