@@ -4,10 +4,13 @@ package signatures
 import (
 	"crypto/ed25519"
 	"fmt"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	voi "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"github.com/tallyhall/tallyhall/internal/signatures/lanes"
 )
 
 // Ed25519 leaves some signatures open to dispute, and a signer can make one on
@@ -22,6 +25,9 @@ var expanded = must(lru.New[[ed25519.PublicKeySize]byte, *soundKey](4096))
 type soundKey struct {
 	point  curve.EdwardsPoint
 	tables *voi.ExpandedPublicKey
+
+	encoded [ed25519.PublicKeySize]byte
+	inLanes atomic.Pointer[[2]lanes.Point] // once a group has needed them: itself, and shifted for the upper half of a factor
 }
 
 // SoundKey reports whether key is a point of the curve, and not one of the few
@@ -39,7 +45,7 @@ func expand(key ed25519.PublicKey) *soundKey {
 	}
 	var point curve.EdwardsPoint
 	if _, err := point.SetCompressedY(&encoded); err == nil && !point.IsSmallOrder() {
-		known = &soundKey{point, must(voi.NewExpandedPublicKey(voi.PublicKey(key)))}
+		known = &soundKey{point: point, tables: must(voi.NewExpandedPublicKey(voi.PublicKey(key))), encoded: encoded}
 	}
 	expanded.Add(encoded, known)
 	return known

@@ -26,9 +26,9 @@ func holdTogether(t *testing.T, claims []Claim) bool {
 			t.Fatalf("signature %d is malformed", i)
 		}
 	}
-	terms := g.weigh()
-	holds := sumIsSmall(terms, len(claims))
-	if lanes.CanSum && lanes.SumIsSmall(terms) != holds {
+	g.weigh()
+	holds := g.sumsInLibrary()
+	if lanes.Available && g.sumsInLanes() != holds {
 		t.Fatalf("the library says %v of %d signatures, and the lanes do not", holds, len(claims))
 	}
 	return holds
@@ -124,12 +124,6 @@ func TestForgeriesAreFoundAmongSeveralGroups(t *testing.T) {
 	}
 	if !slices.Equal(Genuine(all), want) {
 		t.Error("some are misjudged")
-	}
-}
-
-func TestTheLibraryTakesPointsFromTheLanes(t *testing.T) {
-	if lanes.CanDecompress && !takesCoordinates {
-		t.Error("it lays them out otherwise, so signatures take half as long again")
 	}
 }
 

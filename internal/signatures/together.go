@@ -32,18 +32,25 @@ func Genuine(claims []Claim) []bool {
 
 // A group is some signatures that are checked as one. Its memory serves one after another.
 type group struct {
-	equations []equation
-	terms     []lanes.Term
-	ofKeys    []weightedSum
-	places    map[[ed25519.PublicKeySize]byte]int // of the keys, among those
+	equations   []equation
+	commitments [][ed25519.PublicKeySize]byte // the R of each, compressed
+
+	// These are the factors of the weighted sum.
+	weights []weight // of the commitments
+	keys    []*soundKey
+	ofKeys  []weightedSum
+	places  map[*soundKey]int // among those
+
+	points []lanes.Point
+	terms  []lanes.Term
 }
 
 var spareGroups = sync.Pool{New: func() any { return newGroup() }}
 
-func newGroup() *group { return &group{places: map[[ed25519.PublicKeySize]byte]int{}} }
+func newGroup() *group { return &group{places: map[*soundKey]int{}} }
 
 func (g *group) check(claims []Claim, genuine []bool) {
-	g.equations = g.equations[:0]
+	g.equations, g.commitments = g.equations[:0], g.commitments[:0]
 	for i := range claims {
 		genuine[i] = g.take(&claims[i])
 	}
@@ -54,80 +61,67 @@ func (g *group) check(claims []Claim, genuine []bool) {
 	}
 }
 
-// take adds a claim's equation, and reports whether it has one.
-func (g *group) take(c *Claim) bool {
-	var e equation
-	if !e.read(c) {
-		return false
-	}
-	g.equations = append(g.equations, e)
-	return true
-}
-
 // An equation is a signature as ZIP 215 reads it: that 8·(R + k·A − s·B) is zero. It does not hold if R is no point.
 type equation struct {
-	a, r [ed25519.PublicKeySize]byte // compressed
+	key  *soundKey // A
 	k, s [scalar.ScalarSize]byte
 }
 
-// read reports whether the key is sound, and the signature has the right form.
-func (e *equation) read(c *Claim) bool {
-	if !SoundKey(c.Key) || len(c.Signature) != ed25519.SignatureSize || !scalar.ScMinimalVartime(c.Signature[len(e.r):]) {
+// take adds a claim's equation, if its key is sound and its signature has the right form. It reports whether it has.
+func (g *group) take(c *Claim) bool {
+	e := equation{key: expand(c.Key)}
+	if e.key == nil || len(c.Signature) != ed25519.SignatureSize || !scalar.ScMinimalVartime(c.Signature[ed25519.PublicKeySize:]) {
 		return false
 	}
-	copy(e.a[:], c.Key)
-	copy(e.r[:], c.Signature)
-	copy(e.s[:], c.Signature[len(e.r):])
+	r := [ed25519.PublicKeySize]byte(c.Signature)
+	copy(e.s[:], c.Signature[len(r):])
 	var room [256]byte
-	k := sha512.Sum512(append(append(append(room[:0], e.r[:]...), e.a[:]...), c.Message...))
+	k := sha512.Sum512(append(append(append(room[:0], r[:]...), c.Key...), c.Message...))
 	must(new(scalar.Scalar).SetBytesModOrderWide(k[:])).ToBytes(e.k[:])
+	g.equations, g.commitments = append(g.equations, e), append(g.commitments, r)
 	return true
 }
 
 func (g *group) holds() bool {
-	const leastInLanes = 6 // They cost as much to start as about three signatures do in the library.
-	if lanes.CanSum && len(g.equations) >= leastInLanes {
-		return lanes.SumIsSmall(g.weigh())
+	// The lanes take so long to start that the library is quicker with fewer signatures than these.
+	const leastInWideLanes, leastInLanes = 4, 12
+	g.weigh()
+	if n := len(g.equations); lanes.Available && (n >= leastInLanes || lanes.Wide && n >= leastInWideLanes) {
+		return g.sumsInLanes()
 	}
-	return sumIsSmall(g.weigh(), len(g.equations))
+	return g.sumsInLibrary()
 }
 
-// weigh returns the terms of one weighted sum of the equations. The weights have 127 bits and
+// weigh finds the factors of one weighted sum of the equations. The weights have 127 bits and
 // are a hash of all the equations, so no forger can make errors cancel.
 //
 // Libraries do the same, but give each equation a term of its own for its key. A
 // block has few keys and many requests, and one term a key saves over half the work.
-func (g *group) weigh() []lanes.Term {
-	equations, transcript := g.equations, sha256.New()
-	for i := range equations {
-		transcript.Write(equations[i].k[:]) // It covers R, A and the message.
-		transcript.Write(equations[i].s[:])
+func (g *group) weigh() {
+	transcript := sha256.New()
+	for i := range g.equations {
+		transcript.Write(g.equations[i].k[:]) // It covers R, A and the message.
+		transcript.Write(g.equations[i].s[:])
 	}
 	random := rand.NewChaCha8([32]byte(transcript.Sum(nil)))
 
-	var ofBase weightedSum
-	terms, ofKeys, places := append(g.terms[:0], make([]lanes.Term, len(equations))...), g.ofKeys[:0], g.places
-	clear(places)
-	for i := range equations {
-		e, w := &equations[i], weight{random.Uint64(), random.Uint64() >> 1} // With all its bits, it could carry into one more digit.
-		terms[i].Point = e.r
-		putWords(terms[i].Factor[:], w[:])
-		place, seen := places[e.a]
+	g.weights, g.keys, g.ofKeys = g.weights[:0], append(g.keys[:0], minusBase), append(g.ofKeys[:0], weightedSum{})
+	clear(g.places)
+	for i := range g.equations {
+		e, w := &g.equations[i], weight{random.Uint64(), random.Uint64() >> (128 - lanes.FactorBits)}
+		place, seen := g.places[e.key]
 		if !seen {
-			place, places[e.a] = len(ofKeys), len(ofKeys)
-			terms, ofKeys = append(terms, lanes.Term{Point: e.a}), append(ofKeys, weightedSum{})
+			place, g.places[e.key] = len(g.keys), len(g.keys)
+			g.keys, g.ofKeys = append(g.keys, e.key), append(g.ofKeys, weightedSum{})
 		}
-		ofKeys[place].add(w, &e.k)
-		ofBase.add(w, &e.s)
+		g.weights = append(g.weights, w)
+		g.ofKeys[place].add(w, &e.k)
+		g.ofKeys[0].add(w, &e.s)
 	}
-	g.terms, g.ofKeys = append(terms, lanes.Term{Point: minusBase}), append(ofKeys, ofBase)
-	for i := range g.ofKeys {
-		g.ofKeys[i].reduce(g.terms[len(equations)+i].Factor[:])
-	}
-	return g.terms
 }
 
-var minusBase = [ed25519.PublicKeySize]byte(must(new(curve.EdwardsPoint).Neg(curve.ED25519_BASEPOINT_POINT).MarshalBinary()))
+// minusBase is −B, which a sum takes as its first key.
+var minusBase = expand(must(new(curve.EdwardsPoint).Neg(curve.ED25519_BASEPOINT_POINT).MarshalBinary()))
 
 // These are plain numbers, with the lowest word first. A sum has room for any number of products, and is reduced only at the end.
 type (
@@ -151,11 +145,12 @@ func (sum *weightedSum) add(w weight, n *[scalar.ScalarSize]byte) {
 	}
 }
 
-// reduce writes the sum modulo the order of the group.
-func (sum *weightedSum) reduce(to []byte) {
+// reduced returns the sum modulo the order of the group.
+func (sum *weightedSum) reduced() (n [scalar.ScalarSize]byte) {
 	var wide [scalar.ScalarWideSize]byte
 	putWords(wide[:], sum[:])
-	must(new(scalar.Scalar).SetBytesModOrderWide(wide[:])).ToBytes(to)
+	must(new(scalar.Scalar).SetBytesModOrderWide(wide[:])).ToBytes(n[:])
+	return n
 }
 
 func putWords(to []byte, words []uint64) {

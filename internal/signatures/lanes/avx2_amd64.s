@@ -266,3 +266,59 @@ again:
 
 	VZEROUPPER
 	RET
+
+// BOTH adds a limb of 2p before it subtracts, so that no difference is negative.
+#define BOTH(at, ofTwoP, sum, difference) \
+	VMOVDQU at(SI), difference             \
+	VPADDQ  at(DX), difference, sum        \
+	VPADDQ  ofTwoP, difference, difference \
+	VPSUBQ  at(DX), difference, difference
+
+// KEEP stores a limb of 51 bits, whose mask is in Y15, with the carry in Y10. It leaves the limb's own carry there.
+#define KEEP(limb, to) \
+	VPAND   Y15, limb, Y11 \
+	VPADDQ  Y10, Y11, Y11  \
+	VMOVDQU Y11, to        \
+	VPSRLQ  $51, limb, Y10
+
+#define KEEP_ALL(to, r0, r1, r2, r3, r4) \
+	VPSRLQ   $51, r4, Y10  \
+	VPMULUDQ Y14, Y10, Y10 \
+	KEEP(r0, 0(to))        \
+	KEEP(r1, 64(to))       \
+	KEEP(r2, 128(to))      \
+	KEEP(r3, 192(to))      \
+	KEEP(r4, 256(to))
+
+// func addAndSubtractAVX2(sum, difference, a, b *element)
+TEXT ·addAndSubtractAVX2(SB), NOSPLIT, $0-32
+	MOVQ         sum+0(FP), DI
+	MOVQ         difference+8(FP), BX
+	MOVQ         a+16(FP), SI
+	MOVQ         b+24(FP), DX
+	VPCMPEQQ     Y15, Y15, Y15
+	VPSRLQ       $13, Y15, Y15
+	VPBROADCASTQ nineteen<>(SB), Y14
+	VPADDQ       Y15, Y15, Y13
+	MOVQ         $0xfffffffffffda, AX
+	VMOVQ        AX, X12
+	VPBROADCASTQ X12, Y12
+	MOVQ         $2, CX
+
+half:
+	BOTH(0, Y12, Y0, Y5)
+	BOTH(64, Y13, Y1, Y6)
+	BOTH(128, Y13, Y2, Y7)
+	BOTH(192, Y13, Y3, Y8)
+	BOTH(256, Y13, Y4, Y9)
+	KEEP_ALL(DI, Y0, Y1, Y2, Y3, Y4)
+	KEEP_ALL(BX, Y5, Y6, Y7, Y8, Y9)
+	ADDQ $32, DI
+	ADDQ $32, BX
+	ADDQ $32, SI
+	ADDQ $32, DX
+	DECQ CX
+	JG   half
+
+	VZEROUPPER
+	RET

@@ -17,6 +17,7 @@ type limbs [5]uint64
 
 var (
 	zero, one = everywhere(limbs{}), everywhere(limbs{1})
+	half      = everywhere(limbs{0x7fffffffffff7, 0x7ffffffffffff, 0x7ffffffffffff, 0x7ffffffffffff, 0x3ffffffffffff})
 	// The curve is -x² + y² = 1 + d·x²·y², where d = -121665/121666.
 	curveD         = everywhere(limbs{0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff})
 	twiceD         = everywhere(limbs{0x69b9426b2f159, 0x35050762add7a, 0x3cf44c0038052, 0x6738cc7407977, 0x2406d9dc56dff})
@@ -34,6 +35,13 @@ func (e *element) set(lane int, n limbs) {
 	for i := range e {
 		e[i][lane] = n[i]
 	}
+}
+
+func (e *element) raw(lane int) (n limbs) {
+	for i := range e {
+		n[i] = e[i][lane]
+	}
+	return n
 }
 
 // limbsOf reads the low 255 bits of a little-endian number, which may be p or more.

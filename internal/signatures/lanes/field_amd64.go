@@ -2,16 +2,16 @@ package lanes
 
 import "golang.org/x/sys/cpu"
 
-// These say which of the package's functions this processor has the instructions for. No other may be called.
-var (
-	CanDecompress = cpu.X86.HasAVX2
-	CanSum        = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
-)
+// Available reports whether this processor has the instructions. Nothing else here may be called without them.
+var Available = cpu.X86.HasAVX2
+
+// Wide reports whether they are those of AVX-512 IFMA, which are about three times as quick.
+var Wide = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512IFMA
 
 // In each of these, a result may be in the place of an operand.
 
 func multiply(product, a, b *element) {
-	if CanSum {
+	if Wide {
 		multiplyIFMA(product, a, b)
 		return
 	}
@@ -22,7 +22,7 @@ func multiply(product, a, b *element) {
 
 // square squares a at least once.
 func square(power, a *element, times int) {
-	if CanSum {
+	if Wide {
 		squareIFMA(power, a, times)
 	} else {
 		squareAVX2(power, a, times)
@@ -30,27 +30,11 @@ func square(power, a *element, times int) {
 }
 
 func addAndSubtract(sum, difference, a, b *element) {
-	if CanSum {
+	if Wide {
 		addAndSubtractIFMA(sum, difference, a, b)
-		return
+	} else {
+		addAndSubtractAVX2(sum, difference, a, b)
 	}
-	twiceP := limbs{2 * (limbMask - 18), 2 * limbMask, 2 * limbMask, 2 * limbMask, 2 * limbMask}
-	for lane := range width {
-		var more, less limbs
-		for i := range a {
-			more[i], less[i] = a[i][lane]+b[i][lane], a[i][lane]+twiceP[i]-b[i][lane]
-		}
-		sum.set(lane, more.carried())
-		difference.set(lane, less.carried())
-	}
-}
-
-func (n limbs) carried() (c limbs) {
-	carry := 19 * (n[len(n)-1] >> limbBits)
-	for i, limb := range n {
-		c[i], carry = limb&limbMask+carry, limb>>limbBits
-	}
-	return c
 }
 
 //go:noescape
@@ -62,11 +46,6 @@ func squareIFMA(power, a *element, times int)
 //go:noescape
 func addAndSubtractIFMA(sum, difference, a, b *element)
 
-// gather fills each lane of picked from the addend whose first limb is so many words after that of table.
-//
-//go:noescape
-func gather(picked, table *addend, words *[width]int32)
-
 // multiplyAVX2 is given the first limbs of four lanes of each element.
 //
 //go:noescape
@@ -74,3 +53,6 @@ func multiplyAVX2(product, a, b *[4]uint64)
 
 //go:noescape
 func squareAVX2(power, a *element, times int)
+
+//go:noescape
+func addAndSubtractAVX2(sum, difference, a, b *element)

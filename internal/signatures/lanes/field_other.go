@@ -2,12 +2,11 @@
 
 package lanes
 
-// These say which of the package's functions this processor has the instructions for. No other may be called.
-var CanDecompress, CanSum bool
+// Available and Wide report which instructions the processor has. Nothing else here may be called unless they are available.
+var Available, Wide bool
 
-const unavailable = "lanes: a caller must heed CanDecompress and CanSum"
+const unavailable = "lanes: a caller must heed Available"
 
-func multiply(_, _, _ *element)            { panic(unavailable) }
-func square(_, _ *element, _ int)          { panic(unavailable) }
-func addAndSubtract(_, _, _, _ *element)   { panic(unavailable) }
-func gather(_, _ *addend, _ *[width]int32) { panic(unavailable) }
+func multiply(_, _, _ *element)          { panic(unavailable) }
+func square(_, _ *element, _ int)        { panic(unavailable) }
+func addAndSubtract(_, _, _, _ *element) { panic(unavailable) }

@@ -196,24 +196,3 @@ TEXT ·addAndSubtractIFMA(SB), NOSPLIT, $0-32
 	STORE(BX, Z20, Z21, Z22, Z23, Z24)
 	VZEROUPPER
 	RET
-
-// func gather(picked, table *addend, words *[8]int32)
-TEXT ·gather(SB), NOSPLIT, $0-24
-	MOVQ    picked+0(FP), DI
-	MOVQ    table+8(FP), SI
-	MOVQ    words+16(FP), DX
-	VMOVDQU (DX), Y0
-	MOVQ    $20, CX      // four elements of five limbs
-
-limb:
-	KXNORB     K0, K0, K1
-	VPXORQ     Z1, Z1, Z1
-	VPGATHERDQ (SI)(Y0*8), K1, Z1
-	VMOVDQU64  Z1, (DI)
-	ADDQ       $64, SI
-	ADDQ       $64, DI
-	DECQ       CX
-	JG         limb
-
-	VZEROUPPER
-	RET

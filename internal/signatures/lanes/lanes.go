@@ -1,41 +1,63 @@
-// Package lanes does the arithmetic of Ed25519's curve on eight points at a time, with a processor's vector instructions.
+// Package lanes does the arithmetic of Ed25519's curve in eight lanes at once, with AVX-512 IFMA or else with AVX2.
 // That is nearly all the work of checking signatures in a group. Its time depends on its input, so it must be given no secret.
-//
-// With AVX-512 IFMA it adds up multiples of points. With only AVX2 a library does that faster, but it can still decompress them.
 package lanes
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
 
-// A Term is a point times a factor.
-type Term struct {
-	Point  [32]byte // compressed; as under ZIP 215, it need not be canonical
-	Factor [32]byte // little-endian, and under 2^255
+// A Point is one of the curve, in the form in which it is added: (y+x)/2, (y-x)/2, and d·x·y and its negative.
+type Point struct{ plus, minus, dxy, minusDXY limbs }
+
+// A workspace is large, so it begins on a page, and each element on a cache line.
+type workspace struct {
+	scratch
+	running, total, other point
+	addend                addend
+	atBucket              [mostBuckets]point // see [workspace.sumColumns]
+
+	columns [width]column
 }
 
-// Coordinates are one point's extended ones. Each is reduced, and in five limbs of 51 bits, the lowest first.
-type Coordinates struct{ X, Y, Z, T [5]uint64 }
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
-// Decompress returns the points of some terms, or nil unless all are on the curve.
-func Decompress(terms []Term) []Coordinates {
-	w := new(struct {
-		scratch
-		point
+// Decompress appends the points that some encodings stand for, and reports whether all are on the curve. As under ZIP 215, they need not be canonical.
+func Decompress(points []Point, encoded [][32]byte) (_ []Point, ok bool) {
+	return convert(points, encoded, func(*workspace) {})
+}
+
+// DecompressShifted is [Decompress], but gives each point times 2^[FactorBits]. A factor of twice that length can then be split in two.
+func DecompressShifted(points []Point, encoded [][32]byte) (_ []Point, ok bool) {
+	return convert(points, encoded, func(w *workspace) {
+		w.double(&w.running, FactorBits)
+		w.makeAffine(&w.running)
 	})
-	points := make([]Coordinates, 0, len(terms))
-	for group := range slices.Chunk(terms, width) {
-		if !w.solve(&w.point, group) {
-			return nil
+}
+
+func convert(points []Point, encoded [][32]byte, change func(*workspace)) (_ []Point, ok bool) {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	for group := range slices.Chunk(encoded, width) {
+		p := &w.running
+		if !w.decompress(p, group) {
+			return points, false
 		}
-		minusX, minusT := &w.a, &w.b
-		addAndSubtract(&w.c, minusX, &zero, &w.x)
-		addAndSubtract(&w.c, minusT, &zero, &w.t)
+		change(w)
+		addAndSubtract(&w.a, &w.b, &p.y, &p.x)
+		multiply(&w.a, &w.a, &half)
+		multiply(&w.b, &w.b, &half)
+		multiply(&w.c, &p.t, &curveD)
+		addAndSubtract(&p.t, &w.d, &zero, &w.c)
 		for lane := range group {
-			x, t := &w.x, &w.t
-			if w.isOpposite(lane, &group[lane]) {
-				x, t = minusX, minusT
-			}
-			points = append(points, Coordinates{x.get(lane), w.y.get(lane), limbs{1}, t.get(lane)})
+			points = append(points, Point{w.a.raw(lane), w.b.raw(lane), w.c.raw(lane), w.d.raw(lane)})
 		}
 	}
-	return points
+	return points, true
+}
+
+func (w *workspace) double(p *point, times int) {
+	for range times {
+		w.add(p, p, &w.addend)
+	}
 }

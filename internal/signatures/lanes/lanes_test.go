@@ -16,26 +16,18 @@ var prime = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(19
 
 const limbBound = 1<<limbBits + 1<<43
 
-func needIFMA(t *testing.T) {
-	if !CanSum {
-		t.Skip("this processor lacks AVX-512 IFMA")
-	}
-}
-
 // eachWay runs a test with each set of instructions that the processor has.
 func eachWay(t *testing.T, test func(*testing.T)) {
-	t.Run("IFMA", func(t *testing.T) {
-		needIFMA(t)
-		test(t)
-	})
-	t.Run("AVX2", func(t *testing.T) {
-		if !CanDecompress {
-			t.Skip("this processor lacks AVX2")
-		}
-		defer func(was bool) { CanSum = was }(CanSum)
-		CanSum = false
-		test(t)
-	})
+	defer func(was bool) { Wide = was }(Wide)
+	for name, has := range map[string]bool{"IFMA": Wide, "AVX2": Available} {
+		t.Run(name, func(t *testing.T) {
+			if !has {
+				t.Skip("this processor lacks it")
+			}
+			Wide = name == "IFMA"
+			test(t)
+		})
+	}
 }
 
 func valueOf(n limbs) *big.Int {
@@ -44,13 +36,6 @@ func valueOf(n limbs) *big.Int {
 		value.Add(value.Lsh(value, limbBits), new(big.Int).SetUint64(limb))
 	}
 	return value
-}
-
-func (e *element) raw(lane int) (n limbs) {
-	for i := range n {
-		n[i] = e[i][lane]
-	}
-	return n
 }
 
 // awkward favours the limbs at which a carry or a bound could go wrong.
@@ -103,43 +88,72 @@ func decompress(encoded [32]byte) (*curve.EdwardsPoint, error) {
 	return new(curve.EdwardsPoint).SetCompressedY(new(curve.CompressedEdwardsY(encoded)))
 }
 
-// balanced returns some terms, of which the last cancels the others by the library's arithmetic.
-func balanced(random *rand.Rand, n int) (terms []Term) {
-	sum := curve.NewEdwardsPoint()
-	for len(terms) < n-1 {
-		term := Term{draw(random), draw(random)}
-		if style := random.IntN(8); style < 3 { // Every digit carries, or just does not.
-			term.Factor = [32]byte(slices.Repeat([]byte{[]byte{0xff, 0x88, 0x99}[style]}, 32))
-		}
-		clear(term.Factor[random.IntN(33):])
-		term.Factor[31] &= 0x7f
-		if point, err := decompress(term.Point); err == nil {
-			factor, _ := scalar.NewFromBits(term.Factor[:])
-			sum.Sub(sum, point.Mul(point, factor))
-			terms = append(terms, term)
-		}
+func pointOf(t *testing.T, encoded [32]byte) *Point {
+	points, ok := Decompress(nil, [][32]byte{encoded})
+	if !ok {
+		t.Fatalf("%x is taken for no point", encoded)
 	}
-	last, _ := sum.Add(sum, curve.EIGHT_TORSION[random.IntN(8)]).MarshalBinary()
-	return append(terms, Term{[32]byte(last), [32]byte{1}})
+	return &points[0]
 }
 
-func TestASumIsSmallJustIfItsTermsCancel(t *testing.T) {
-	needIFMA(t)
-	random := known.Random(t)
-	for n := 2; n < 70; n++ {
-		terms := balanced(random, n)
-		if !SumIsSmall(terms) {
-			t.Fatalf("%x do not cancel", terms)
+func encode(p *curve.EdwardsPoint) [32]byte {
+	return *new(curve.CompressedEdwardsY).SetEdwardsPoint(p)
+}
+
+// balanced returns some terms, of which the last cancels the others by the library's arithmetic, but for a point of small order.
+func balanced(t *testing.T, random *rand.Rand, n int) (terms []Term) {
+	sum := curve.NewEdwardsPoint()
+	for len(terms) < n-1 {
+		encoded, factor := draw(random), draw(random)
+		if style := random.IntN(12); style < 5 { // Every digit carries, or just does not, or is as large as may be.
+			factor = [32]byte(slices.Repeat([]byte{[]byte{0xff, 0x88, 0x77, 0x7f, 0x80}[style]}, 32))
 		}
-		for i := range terms {
-			point, _ := decompress(terms[i].Point)
-			changed, bit := slices.Clone(terms), random.IntN(255)
-			changed[i].Factor[bit/8] ^= 1 << (bit % 8)
-			if SumIsSmall(changed) != point.IsSmallOrder() {
-				t.Fatalf("bit %d of factor %d among %x is misjudged", bit, i, terms)
+		clear(factor[min(random.IntN(32), 16):])
+		factor[15] &= 0x7f
+		if point, err := decompress(encoded); err == nil {
+			times, _ := scalar.NewFromBits(factor[:])
+			sum.Sub(sum, point.Mul(point, times))
+			terms = append(terms, Term{pointOf(t, encoded), [16]byte(factor[:])})
+		}
+	}
+	return append(terms, Term{pointOf(t, encode(sum.Add(sum, curve.EIGHT_TORSION[random.IntN(8)]))), [16]byte{1}})
+}
+
+func TestASumIsSmallJustIfItsTermsCancel(t *testing.T) { eachWay(t, testSums) }
+
+func testSums(t *testing.T) {
+	random := known.Random(t)
+	for _, n := range []int{2, 3, 8, 9, 40, leastForWide - 1, leastForWide, 700} {
+		terms := balanced(t, random, n)
+		if !SumIsSmall(terms) {
+			t.Fatalf("%d terms do not cancel", n)
+		}
+		for bit := range FactorBits {
+			changed, i := slices.Clone(terms), random.IntN(n-1)
+			if changed[i].Factor[bit/8] ^= 1 << (bit % 8); SumIsSmall(changed) {
+				t.Fatalf("%d terms still cancel, with bit %d of factor %d changed", n, bit, i)
 			}
 		}
 	}
+}
+
+func TestAShiftedPointIsAsIfItsFactorWere(t *testing.T) {
+	eachWay(t, func(t *testing.T) {
+		point, times := curve.NewEdwardsPoint().Set(curve.ED25519_BASEPOINT_POINT), scalar.New()
+		times.SetBits(append(make([]byte, 15), append([]byte{0x80}, make([]byte, 16)...)...))
+		var encoded, opposites [][32]byte
+		for i := range width + 3 {
+			point.Add(point, point).Add(point, curve.EIGHT_TORSION[i%8])
+			product := curve.NewEdwardsPoint().Mul(point, times)
+			encoded, opposites = append(encoded, encode(point)), append(opposites, encode(product.Neg(product)))
+		}
+		shifted, _ := DecompressShifted(nil, encoded)
+		for i := range encoded {
+			if !SumIsSmall([]Term{{&shifted[i], [16]byte{1}}, {pointOf(t, opposites[i]), [16]byte{1}}}) {
+				t.Errorf("point %d is another", i)
+			}
+		}
+	})
 }
 
 func TestPointsAreReadAsTheLibraryReadsThem(t *testing.T) { eachWay(t, testReading) }
@@ -157,24 +171,20 @@ func testReading(t *testing.T) {
 	for _, encoded := range encodings {
 		point, err := decompress(encoded)
 		place := random.IntN(width + 2)
-		points := Decompress(append(make([]Term, place), Term{Point: encoded}))
-		if (points != nil) != (err == nil) || CanSum && SumIsSmall([]Term{{Point: encoded}}) != (err == nil) {
-			t.Fatalf("%x gives %x; the library says %v", encoded, points, err)
-		} else if err != nil {
+		points, ok := Decompress(nil, append(make([][32]byte, place), encoded))
+		if ok != (err == nil) {
+			t.Fatalf("%x is on the curve: %v; the library says %v", encoded, ok, err)
+		} else if !ok {
 			continue
 		}
-		x, y := valueOf(points[place].X), valueOf(points[place].Y)
-		got := new(big.Int).SetBit(y, 255, x.Bit(0)).FillBytes(make([]byte, 32))
+		plus, minus := valueOf(points[place].plus), valueOf(points[place].minus)
+		x, y := new(big.Int).Sub(plus, minus), new(big.Int).Add(plus, minus)
+		got := new(big.Int).SetBit(y.Mod(y, prime), 255, x.Mod(x, prime).Bit(0)).FillBytes(make([]byte, 32))
 		slices.Reverse(got)
-		xx, yy, xy := new(big.Int).Mul(x, x), new(big.Int).Mul(y, y), new(big.Int).Mul(x, y)
-		excess := new(big.Int).Mul(valueOf(curveD.get(0)), new(big.Int).Mul(xx, yy))
-		excess.Add(excess, big.NewInt(1)).Add(excess, xx).Sub(excess, yy).Mod(excess, prime)
-		if want, _ := point.MarshalBinary(); !slices.Equal(got, want) || excess.Sign() != 0 || xy.Mod(xy, prime).Cmp(valueOf(points[place].T)) != 0 {
+		xx, yy := new(big.Int).Mul(x, x), new(big.Int).Mul(y, y)
+		excess := new(big.Int).Mul(valueOf(points[place].dxy), new(big.Int).Mul(x, y))
+		if excess.Add(excess, big.NewInt(1)).Add(excess, xx).Sub(excess, yy).Mod(excess, prime); [32]byte(got) != encode(point) || excess.Sign() != 0 {
 			t.Fatalf("%x is read as %x", encoded, points[place])
-		}
-		opposite, _ := point.Neg(point).MarshalBinary()
-		if CanSum && !SumIsSmall([]Term{{encoded, [32]byte{1}}, {[32]byte(opposite), [32]byte{1}}}) {
-			t.Fatalf("%x does not cancel its opposite", encoded)
 		}
 	}
 }

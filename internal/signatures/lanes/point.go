@@ -3,10 +3,31 @@ package lanes
 // A point is eight points of the curve in extended coordinates: (x/z, y/z), with t = x·y/z.
 type point struct{ x, y, z, t element }
 
-var identity = point{y: one, z: one}
+var (
+	identity = point{y: one, z: one}
+	nothing  = Point{plus: half.raw(0), minus: half.raw(0)} // the identity
+)
 
-// An addend is a point in the form in which it is added to another.
-type addend struct{ yPlusX, yMinusX, twiceZ, twiceDT element }
+func (p *point) copyLane(lane int, from *point, its int) {
+	for i := range p.x {
+		p.x[i][lane], p.y[i][lane], p.z[i][lane], p.t[i][lane] = from.x[i][its], from.y[i][its], from.z[i][its], from.t[i][its]
+	}
+}
+
+// An addend is a point's y+x, y-x and 2·d·t. With its 2·z, they may all be scaled alike.
+type addend struct{ plus, minus, twiceDT element }
+
+// set gives a lane a [Point], or its negative, scaled so that 2·z is 1.
+func (a *addend) set(lane int, p *Point, negated bool) {
+	plus, minus, dxy := &p.plus, &p.minus, &p.dxy
+	if negated {
+		plus, minus, dxy = minus, plus, &p.minusDXY
+	}
+	lane %= width
+	for i := range plus {
+		a.plus[i][lane], a.minus[i][lane], a.twiceDT[i][lane] = plus[i], minus[i], dxy[i]
+	}
+}
 
 // A scratch holds what a formula works out on its way. It is not on the stack, where it would straddle cache lines.
 type scratch struct {
@@ -14,26 +35,24 @@ type scratch struct {
 	spare      [3]element
 }
 
-func (s *scratch) prepare(to *addend, p *point) {
-	addAndSubtract(&to.yPlusX, &to.yMinusX, &p.y, &p.x)
-	addAndSubtract(&to.twiceZ, &s.a, &p.z, &p.z)
-	multiply(&to.twiceDT, &p.t, &twiceD)
+// add adds q to p, which may be the same. It overwrites room.
+func (s *scratch) add(p, q *point, room *addend) {
+	zz := &s.spare[0]
+	addAndSubtract(&room.plus, &room.minus, &q.y, &q.x)
+	multiply(&room.twiceDT, &q.t, &twiceD)
+	multiply(zz, &p.z, &q.z)
+	addAndSubtract(zz, &s.a, zz, zz)
+	s.finishAdding(p, room, zz)
 }
 
-func (s *scratch) negate(to, q *addend) {
-	to.yPlusX, to.yMinusX, to.twiceZ = q.yMinusX, q.yPlusX, q.twiceZ
-	addAndSubtract(&s.a, &to.twiceDT, &zero, &q.twiceDT)
-}
-
-// add adds q to p by the formula of Hisil, Wong, Carter and Dawson (2008). On this curve it holds for any two points, so it doubles too.
-func (s *scratch) add(p *point, q *addend) {
+// finishAdding adds q to p, given p's z times q's 2·z. The formula is that of Hisil, Wong, Carter and Dawson (2008). On this curve it holds for any two points.
+func (s *scratch) finishAdding(p *point, q *addend, zz *element) {
 	addAndSubtract(&s.b, &s.a, &p.y, &p.x)
 	multiply(&s.c, &p.t, &q.twiceDT)
-	multiply(&s.d, &p.z, &q.twiceZ)
-	multiply(&s.a, &s.a, &q.yMinusX)
-	multiply(&s.b, &s.b, &q.yPlusX)
+	multiply(&s.a, &s.a, &q.minus)
+	multiply(&s.b, &s.b, &q.plus)
 	e, f, g, h := &s.a, &s.c, &s.d, &s.b
-	addAndSubtract(g, f, &s.d, &s.c)
+	addAndSubtract(g, f, zz, &s.c)
 	addAndSubtract(h, e, &s.b, &s.a)
 	multiply(&p.z, f, g)
 	multiply(&p.x, e, f)
@@ -41,16 +60,24 @@ func (s *scratch) add(p *point, q *addend) {
 	multiply(&p.t, e, h)
 }
 
-// isOpposite reports whether a lane that has been solved holds the negative of its term's point.
-func (p *point) isOpposite(lane int, term *Term) bool {
-	return p.x.get(lane)[0]&1 != uint64(term.Point[31]>>7)
+// makeAffine divides a point's coordinates by its z.
+func (s *scratch) makeAffine(p *point) {
+	inverse := &s.a // z^(p-2), which is (z^((p-5)/8))^8 · z³
+	raise(inverse, &p.z, &s.spare)
+	square(inverse, inverse, 3)
+	for range 3 {
+		multiply(inverse, inverse, &p.z)
+	}
+	for _, coordinate := range [...]*element{&p.x, &p.y, &p.z, &p.t} {
+		multiply(coordinate, coordinate, inverse)
+	}
 }
 
-// solve gives p the y of up to eight terms' points, each with either of the two x that fit. It reports whether every one has such.
-func (s *scratch) solve(p *point, group []Term) bool {
-	p.y = one // A lane without a term holds the identity.
-	for lane := range group {
-		p.y.set(lane, limbsOf(&group[lane].Point))
+// decompress fills p with up to eight points, and reports whether all are on the curve. An encoding is y, and then whether x is odd.
+func (s *scratch) decompress(p *point, encoded [][32]byte) bool {
+	p.y = one // A lane without one holds the identity.
+	for lane := range encoded {
+		p.y.set(lane, limbsOf(&encoded[lane]))
 	}
 	u, v, x := &s.a, &s.b, &p.x // x² = u/v
 	square(&s.c, &p.y, 1)
@@ -64,16 +91,22 @@ func (s *scratch) solve(p *point, group []Term) bool {
 	multiply(x, x, u)
 	square(&s.c, x, 1)
 	multiply(&s.c, &s.c, v)
-	sum, difference, turned := &s.c, &s.d, &s.spare[0]
+	sum, difference, other := &s.c, &s.d, &s.spare[0]
 	addAndSubtract(sum, difference, &s.c, u)
-	multiply(turned, x, &rootOfMinusOne)
-	for lane := range width {
+	multiply(other, x, &rootOfMinusOne)
+	for lane := range encoded {
 		switch {
 		case difference.isZero(lane):
 		case sum.isZero(lane):
-			x.set(lane, turned.get(lane))
+			x.set(lane, other.raw(lane))
 		default:
 			return false
+		}
+	}
+	addAndSubtract(sum, other, &zero, x)
+	for lane := range encoded {
+		if x.get(lane)[0]&1 != uint64(encoded[lane][31]>>7) {
+			x.set(lane, other.raw(lane))
 		}
 	}
 	p.z = one

@@ -1,122 +1,122 @@
 package lanes
 
-import (
-	"slices"
-	"sync"
-	"unsafe"
-)
+import "slices"
 
-// A factor is written in base 16, with digits from -8 to 8.
-const (
-	digitBits    = 4
-	places       = 256 / digitBits
-	largestDigit = 1 << (digitBits - 1)
-)
+// FactorBits bounds a factor. It is one short of whole digits, since a digit may carry into the next.
+const FactorBits = 127
 
-// A workspace is large, so it begins on a page, and each element on a cache line.
-type workspace struct {
-	scratch
-	sums      [places]point              // in each lane and place, of every point times its factor's digit there
-	multiples [2*largestDigit + 1]addend // of the points at hand, from -8 to 8
-	multiple  point
-	picked    addend
-	words     [places][width]int32 // where each digit's multiple is, from multiples[largestDigit], which is the same in every lane
+// A Term is a point times a factor.
+type Term struct {
+	Point  *Point
+	Factor [16]byte // little-endian, and under 2^FactorBits
 }
 
-var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+// This is Pippenger's bucket method. Factors are written in signed digits, and each lane sums one column of those at a time.
+const (
+	narrowDigit, wideDigit = 4, 8 // bits
+	leastForWide           = 150  // terms; fewer would not pay for so many buckets
+	mostBuckets            = 1 << (wideDigit - 1)
+	laneBits               = 128 / width // of every factor, whose columns one lane sums
+)
 
-// SumIsSmall reports whether all the points are on the curve, and eight times the sum of the terms is zero.
-// A term with a short factor costs less, if its neighbours have short ones too.
+// SumIsSmall reports whether eight times the sum of the terms is zero.
 func SumIsSmall(terms []Term) bool {
 	w := workspaces.Get().(*workspace)
 	defer workspaces.Put(w)
-	for place := range w.sums {
-		w.sums[place] = identity
+	digitBits := narrowDigit
+	if len(terms) >= leastForWide {
+		digitBits = wideDigit
 	}
-	for group := range slices.Chunk(terms, width) {
-		if !w.take(group) {
-			return false
+	total := &w.total
+	*total = identity
+	for offset := laneBits - digitBits; offset >= 0; offset -= digitBits {
+		for lane := range w.columns {
+			w.columns[lane].sort(terms, lane*laneBits+offset, digitBits)
+		}
+		w.sumColumns(terms, 1<<(digitBits-1))
+		if offset > 0 {
+			w.double(total, digitBits)
 		}
 	}
-	total := w.total()
+	for away := 1; away < width; away *= 2 { // Each lane takes in another that is so far above it.
+		w.other = identity
+		for lane := range width - away {
+			w.other.copyLane(lane, total, lane+away)
+		}
+		w.double(&w.other, away*laneBits)
+		w.add(total, &w.other, &w.addend)
+	}
 	w.double(total, 3)
 	return total.x.isZero(0) && total.y.get(0) == total.z.get(0) && !total.z.isZero(0)
 }
 
-// take adds up to eight terms to the sums.
-func (w *workspace) take(group []Term) (onCurve bool) {
-	p := &w.multiple
-	if !w.solve(p, group) {
-		return false
-	}
-	used := 0
-	clear(w.words[:])
-	for lane := range group {
-		used = max(used, w.spell(lane, &group[lane].Factor, p.isOpposite(lane, &group[lane])))
-	}
-	w.tabulate()
-	for place := range used {
-		gather(&w.picked, &w.multiples[largestDigit], &w.words[place])
-		w.add(&w.sums[place], &w.picked)
-	}
-	return true
+// A column is one digit of every factor.
+type column struct {
+	digits  []int16
+	order   []int32              // the terms whose digits are not zero, the largest in size first
+	atLeast [mostBuckets + 2]int // how many digits have each size, or a greater
 }
 
-// spell notes the digits of a factor, or of its negative, and returns how many places they take.
-func (w *workspace) spell(lane int, factor *[32]byte, negated bool) (used int) {
-	step := int32(unsafe.Sizeof(addend{}) / unsafe.Sizeof(uint64(0)))
-	if negated {
-		step = -step
+// digitAt returns a signed digit, which is at most half the base either way. Its own top bit counts against it, and for the next.
+func (t *Term) digitAt(bit, digitBits int) int {
+	digit := int(t.Factor[bit/8]>>(bit%8)) & (1<<digitBits - 1)
+	digit -= digit >> (digitBits - 1) << digitBits
+	if bit > 0 {
+		digit += int(t.Factor[(bit-1)/8] >> ((bit - 1) % 8) & 1)
 	}
-	for used = len(factor); used > 0 && factor[used-1] == 0; used-- {
-	}
-	used *= 8 / digitBits
-	var carry int32
-	for place := 0; place < used || carry > 0; place++ {
-		digit := int32(factor[place/2]>>(place%2*digitBits)&0xf) + carry
-		carry = (digit + largestDigit - 1) >> digitBits
-		w.words[place][lane] = (digit-carry<<digitBits)*step + int32(lane)
-		used = max(used, place+1)
-	}
-	return used
+	return digit
 }
 
-// tabulate works out the multiples of the points at hand.
-func (w *workspace) tabulate() {
-	positive := w.multiples[largestDigit:]
-	w.prepare(&positive[0], &identity)
-	for digit := 1; digit <= largestDigit; digit++ {
-		if digit > 1 {
-			w.add(&w.multiple, &positive[1])
+func (c *column) sort(terms []Term, bit, digitBits int) {
+	c.digits, c.order = slices.Grow(c.digits[:0], len(terms))[:len(terms)], slices.Grow(c.order[:0], len(terms))[:len(terms)]
+	clear(c.atLeast[:])
+	for i := range terms {
+		digit := terms[i].digitAt(bit, digitBits)
+		c.digits[i] = int16(digit)
+		c.atLeast[max(digit, -digit)]++
+	}
+	for size := mostBuckets; size >= 0; size-- {
+		c.atLeast[size] += c.atLeast[size+1]
+	}
+	next := c.atLeast
+	for i, digit := range c.digits {
+		place := &next[max(digit, -digit)+1]
+		c.order[*place] = int32(i)
+		*place++
+	}
+	c.order = c.order[:c.atLeast[1]]
+}
+
+// sumColumns adds to each lane of the total its column's points, times their digits.
+//
+// A lane keeps a running sum of the points, from the largest digit down, and notes what that is at the end of each size. A point whose digit
+// is 3 is in the sums noted for 3, 2 and 1. So those add up to what is wanted, and each point has been added only once.
+func (w *workspace) sumColumns(terms []Term, buckets int) {
+	w.running = identity
+	var sizes [width]int // that each lane has come to
+	steps := 0
+	for lane := range w.columns {
+		sizes[lane], steps = buckets, max(steps, len(w.columns[lane].order))
+	}
+	for step := 0; ; step++ {
+		for lane := range w.columns {
+			for c, size := &w.columns[lane], &sizes[lane]; *size > 0 && c.atLeast[*size] == step; *size-- {
+				w.atBucket[*size-1].copyLane(lane, &w.running, lane)
+			}
 		}
-		w.prepare(&positive[digit], &w.multiple)
-		w.negate(&w.multiples[largestDigit-digit], &positive[digit])
-	}
-}
-
-// total returns the sum of all places and lanes, in the first lane.
-func (w *workspace) total() *point {
-	total := &w.sums[places-1]
-	for place := places - 2; place >= 0; place-- {
-		w.double(total, digitBits)
-		w.prepare(&w.picked, &w.sums[place])
-		w.add(total, &w.picked)
-	}
-	for half := width / 2; half > 0; half /= 2 {
-		var partners [width]int32
-		for lane := range partners {
-			partners[lane] = int32(lane ^ half)
+		if step == steps {
+			break
 		}
-		w.prepare(&w.multiples[0], total)
-		gather(&w.picked, &w.multiples[0], &partners)
-		w.add(total, &w.picked)
+		for lane := range w.columns {
+			p, isNegative := &nothing, false
+			if c := &w.columns[lane]; step < len(c.order) {
+				p, isNegative = terms[c.order[step]].Point, c.digits[c.order[step]] < 0
+			}
+			w.addend.set(lane, p, isNegative)
+		}
+		w.finishAdding(&w.running, &w.addend, &w.running.z)
 	}
-	return total
-}
-
-func (w *workspace) double(p *point, times int) {
-	for range times {
-		w.prepare(&w.picked, p)
-		w.add(p, &w.picked)
+	for i := range buckets {
+		w.add(&w.total, &w.atBucket[i], &w.addend)
 	}
 }
