@@ -111,6 +111,9 @@ type Request struct {
 
 	// Came is its carrier's word, which the sender does not sign: the first block that it had not applied when this copy came, or 0.
 	Came uint64
+
+	// Checked is for a node that has read it from a block, to note what it has found of the signature. Whoever changes the request must clear it.
+	Checked any `cbor:"-"`
 }
 
 // A KeyID tells one application's keys apart: it is the start of the public key.

@@ -91,14 +91,17 @@ func (r *Register) Turn(h *hall.Hall, batches []record.Verified, effects *hall.E
 	}
 	page := &Page{Height: effects.Now.Height, reading: record.Encode(record.Statement{Reading: new(view.Reading(h))})}
 	leaves := []record.Digest{readingLeaf: seal.Leaf(page.reading)}
-	for _, id := range effects.Dated {
-		r.enter(h, id)
-	}
+	dated := func(i int) *certificate.Question { return h.Look(effects.Dated[i]) }
+	h.Show(len(effects.Dated), dated, func(_ int, q *certificate.Question) {
+		if q != nil && !q.Limits.Check {
+			r.put(h, q)
+		}
+	})
 	for i := range effects.Replies {
 		switch reply := &effects.Replies[i]; {
 		case reply.Spent != nil:
 			leaves = append(leaves, r.leaf(record.Statement{Refusal: new(view.Refusal(reply.Request, reply.Spent, reply.Refusal))}))
-		case reply.Kind == record.Ask && reply.Refusal == nil:
+		case reply.Kind == record.Ask && reply.Refusal == nil && !h.IsUndated(reply.Question):
 			r.enter(h, reply.Question)
 		}
 	}

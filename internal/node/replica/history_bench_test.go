@@ -123,7 +123,7 @@ func (h *history) fill() {
 		block.Batches = append(block.Batches, record.Verified{Batch: &record.Batch{From: 1, Height: block.Height - 1, Records: record.Records{Requests: asks}}})
 		block.Entries = append(block.Entries, (&record.Batch{From: 1}).Sign(h.network, h.keys[1])) // for a checkpoint
 		for i := range asks {
-			block.prechecks[h.identify(&asks[i], h.genesis.Validators[0].Key)] = &precheck{signed: true}
+			asks[i].Checked = &precheck{key: [32]byte(h.genesis.Validators[0].Key), signed: true}
 		}
 		applied, err := h.Apply(block)
 		h.mustTake(applied, err)

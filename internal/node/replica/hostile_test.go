@@ -55,8 +55,14 @@ func TestAnAlteredCopyDoesNotShareTheVerdictOnASignature(t *testing.T) {
 		}
 		for _, requests := range [][]record.Request{{genuine, altered}, {altered, genuine}} {
 			b := s.Inspect(s.next(s.carry(requests...)))
-			if l := (lobby{prechecks: b.prechecks}); !s.signed(b, l, &genuine, key) || s.signed(b, l, &altered, key) {
-				t.Errorf("%s: one copy was judged by the other's signature", name)
+			for i := range requests {
+				r := &b.Batches[0].Requests[i]
+				if isGenuine := r.Until == genuine.Until && r.Overturns == genuine.Overturns; r.Checked == nil || s.signed(b, r, key) != isGenuine {
+					t.Errorf("%s: one copy was judged by the other's signature", name)
+				}
+				if s.signed(b, r, s.genesis.Validators[1].Key) {
+					t.Errorf("%s: it passes for signed by another key", name)
+				}
 			}
 		}
 	}

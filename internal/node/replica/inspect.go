@@ -78,7 +78,7 @@ type Block struct {
 	SignedFor record.Network
 
 	spentSeqs  uint64 // its results are numbered above this
-	prechecks  map[signedRequest]*precheck
+	prechecks  []precheck
 	lastSigned signedRequest // which the rest of a bundle share
 	rehearsal  rehearsal
 	passage    *passage        // once the block before it has been decided
@@ -86,8 +86,9 @@ type Block struct {
 	blemished  atomic.Bool     // a signature in it proved false
 }
 
-// A precheck is of a request's signature, made before the hall asked about it.
+// A precheck is of a request's signature, made before the hall asked about it. The request and its copies in the block have it as their Checked.
 type precheck struct {
+	key           [ed25519.PublicKeySize]byte
 	carrier       record.Validator
 	signed, asked bool
 }
@@ -195,7 +196,7 @@ func (in *Inspector) inspect(b *Block, entries [][]byte, cores int) *Block {
 	return b
 }
 
-func (in *Inspector) checkRequests(b *Block, cores int) map[signedRequest]*precheck {
+func (in *Inspector) checkRequests(b *Block, cores int) []precheck {
 	most := 0
 	for _, batch := range b.Batches {
 		most = min(most+len(batch.Requests), maxAhead)
@@ -208,44 +209,43 @@ func (in *Inspector) checkRequests(b *Block, cores int) map[signedRequest]*prech
 			if !known {
 				continue
 			}
-			if id := in.identify(request, key); prechecks[id] == nil {
-				jobs, signings = append(jobs, precheck{carrier: batch.From}), append(signings, record.NewSigning(key, id.message, request.Signature))
-				prechecks[id] = &jobs[len(jobs)-1]
+			id := in.identify(request, key)
+			job := prechecks[id]
+			if job == nil {
+				jobs, signings = append(jobs, precheck{key: id.key, carrier: batch.From}), append(signings, record.NewSigning(key, id.message, request.Signature))
+				job, prechecks[id] = &jobs[len(jobs)-1], &jobs[len(jobs)-1]
 			}
+			request.Checked = job
 		}
 	}
 	for i, genuine := range inGroups(signings, cores, record.Genuine) {
 		jobs[i].signed = genuine
 	}
-	return prechecks
+	return jobs
 }
 
 // signed answers the hall, from what was checked ahead if it can.
-func (in *Inspector) signed(b *Block, l lobby, request *record.Request, key ed25519.PublicKey) (signed bool) {
+func (in *Inspector) signed(b *Block, request *record.Request, key ed25519.PublicKey) (signed bool) {
 	if len(key) != ed25519.PublicKeySize || len(request.Signature) != ed25519.SignatureSize {
 		return false
 	}
-	id := in.identify(request, key)
-	v := b.prechecks[id]
-	if len(l.batches) > 0 && l.prechecks[id] != nil && (v == nil || !l.prechecks[id].asked) { // The lobby's requests come first.
-		v = l.prechecks[id]
-	}
-	if v != nil {
+	if v, _ := request.Checked.(*precheck); v != nil && v.key == [ed25519.PublicKeySize]byte(key) {
 		v.asked, signed = true, v.signed
 	} else {
 		in.keys.Add(signerOf(request), key)
-		signed = b.stored != nil || id == b.lastSigned || request.SignedBy(in.network, key)
+		id := in.identify(request, key)
+		if signed = b.stored != nil || id == b.lastSigned || request.SignedBy(in.network, key); signed {
+			b.lastSigned = id
+		}
 	}
-	if signed {
-		b.lastSigned = id
-	} else {
+	if !signed {
 		b.blemished.Store(true)
 	}
 	return signed
 }
 
 // learn notes whose requests were checked in vain, once the hall has had all of a block's.
-func (in *Inspector) learn(height uint64, prechecks map[signedRequest]*precheck) {
+func (in *Inspector) learn(height uint64, prechecks []precheck) {
 	unasked := map[record.Validator]int{}
 	for _, v := range prechecks {
 		if v.asked {

@@ -18,7 +18,7 @@ import (
 type lobby struct {
 	entries   []lobbyEntry      // that have requests here, as a checkpoint keeps them
 	batches   []record.Verified // with those requests alone
-	prechecks map[signedRequest]*precheck
+	prechecks []precheck
 }
 
 type lobbyEntry struct {

@@ -116,7 +116,7 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 		Host: accounts.Host{
 			Shelf: s.Shelf, Spread: onEveryCore,
 			Signed: func(request *record.Request, key ed25519.PublicKey) bool {
-				return r.signed(r.applying, r.lobby, request, key)
+				return r.signed(r.applying, request, key)
 			},
 		},
 	}
