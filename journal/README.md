@@ -135,6 +135,9 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [cost-of-a-contract](cost-of-a-contract.md) | Run expressions as closures that give up to CEL, keep rankings by the order of their sums, and read requests a block ahead. |
 | [idle-policies](idle-policies.md) | Keep every policy on the shelf, behind a filter, and only the counters of recent ones in a checkpoint. |
 | [bundles](bundles.md) | Sign a tree over a batch's requests, and prune it to the rows that an entry carries. Times the SDKs and webhooks. |
+| [bundling-single-asks](bundling-single-asks.md) | The SDKs bundle asks that come within 10 ms of each other. A busy client's take a third of the bytes, and the lab's gain nothing. |
+| [batches-in-bits](batches-in-bits.md) | Pack a batch's numbers in bits, and its texts in a fixed code. A question takes a fifth fewer bytes of log, for 2 µs. |
+| [signatures-in-lanes](signatures-in-lanes.md) | Check groups of signatures in vector registers. That takes a third off with AVX2, and nearly two thirds with AVX-512 IFMA. |
 | [node-cpu](node-cpu.md) | Check signatures in groups, and do all that can be done while a block is voted on. Huge pages gained nothing. |
 | [cost-of-a-block](cost-of-a-block.md) | The 15 cores were a fault of the benchmark. Remember awards, sites and lately asked contracts; a block under hearings still takes 1.4 cores on a busy machine. |
 | [catching-up](catching-up.md) | Replay only the hall, from a checkpoint that follows the log's bytes. About 15 s after a 20 s outage, not the 10 that we wanted. |
