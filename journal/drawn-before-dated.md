@@ -29,7 +29,7 @@ It gets its hearing at once only if no date could give it another. Otherwise it 
 - It takes its position when it is asked, as in a market.
 - It would end at once, since its policy needs a move or its subject fails.
 
-Two kinds of question still wait in the lobby, with no draw. One has a signature or a key with under 30 s left, which a backdated block could otherwise revive. A first round allows a few seconds of backdating, and it takes about a dozen failed rounds to allow 30.
+Two kinds of question still wait in the lobby, with no draw. One has a signature or a key with under 30 s left, which a backdated block could otherwise revive. A first round allows a few seconds of backdating. It takes a dozen failed rounds, and so minutes, to allow 30. So after a gap of over 30 s between blocks, any question waits that could expire at all.
 The other follows a waiting request in its own batch, so that a policy is made before a question that was sent behind it.
 
 Appeals are as they were. They count in the block that carries them, however near the end of their window.

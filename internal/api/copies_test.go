@@ -75,3 +75,27 @@ func testAnAppealThatWasTakenIsNotCarriedAgain(t *testing.T) {
 		}
 	}
 }
+
+// A datingNode gives a receipt once the next block has dated its question, as a real one does.
+type datingNode struct{ countingNode }
+
+func (d datingNode) Submit(ctx context.Context, r *record.Request) (seal.Proof, *accounts.Refusal, error) {
+	proof, refusal, err := d.countingNode.Submit(ctx, r)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.append()
+	return proof, refusal, err
+}
+
+// A question on a policy whose terms are about to change counts as asked a block after its receipt.
+func TestAQuestionThatWaitedForItsDateIsNotCarriedAgain(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		n, carried := newNetwork(t), new(atomic.Int64)
+		check(t, n.client().Amend(t.Context(), "kessa", "raise", client.Amendment{Params: []byte(`{"payout": 7}`), Starts: "+30d"}))
+		n.urls, n.undated = nil, true
+		n.serve(api.New(n.nodes[0].config, datingNode{countingNode{n.nodes[0], carried}}))
+		if n.ask("k") != n.ask("k") || carried.Load() != 1 {
+			t.Errorf("it was carried %d times", carried.Load())
+		}
+	})
+}

@@ -27,8 +27,9 @@ type lobbyEntry struct {
 	First int // of its requests that wait. All that follow do too, unless they are appeals.
 }
 
-// expiryMargin is far more than a proposer can date a block back by, unless a dozen rounds in a row have failed.
-// A question whose signature or key has less time left waits for its date, which says whether that had run out.
+// A question whose signature or key has less than expiryMargin left waits for its date, which says whether that had run out.
+// A proposer can date a block back by more only once a dozen rounds have failed, which takes minutes. So in a block that
+// comes over that margin after the last, every question waits that could expire at all.
 const expiryMargin = 30 * time.Second
 
 // A passage is a block, divided.
@@ -43,7 +44,8 @@ func (r *Replica) passageOf(block *Block) *passage {
 		return block.passage
 	}
 	books, horizon := r.hall.Books(), block.Time.Add(expiryMargin).UnixMilli()
-	outlasts := func(expiry int64) bool { return expiry == 0 || expiry > horizon }
+	followsStall := block.Time.UnixMilli()-r.hall.Now().Unix > expiryMargin.Milliseconds()
+	outlasts := func(expiry int64) bool { return expiry == 0 || expiry > horizon && !followsStall }
 	waits := func(request record.Request) bool {
 		if request.Kind != record.Ask {
 			return request.Kind != record.Appeal

@@ -131,23 +131,38 @@ func (s *story) addKey(until time.Time) record.Request {
 	return s.request(record.AddKey, "key", "", string(body))
 }
 
-// A faulty proposer holds the question until it has expired, and then dates its block back.
+// A faulty proposer holds the question until it has expired, and then dates its block back. After a long stall, it can do so by more.
 func TestABackdatedBlockRevivesNoSignatureOrKey(t *testing.T) {
-	for _, ofKey := range []bool{false, true} {
+	for _, c := range []struct {
+		ofKey       bool
+		stall, back time.Duration
+	}{{false, time.Second, 5 * time.Second}, {true, time.Second, 5 * time.Second}, {false, 10 * time.Minute, time.Minute}, {true, 10 * time.Minute, time.Minute}} {
 		s := begin(t)
 		ends := s.next().Time.Add(time.Hour)
 		s.enter(s.carry(s.addKey(ends)))
 		ask, key := s.ask("k"), s.keys[1]
-		if !ofKey {
+		if !c.ofKey {
 			ask.Until, key = ends.UnixMilli(), s.keys[0]
 		}
 		ask.Sign(s.network, key)
-		if own := s.blockAt(ends.Add(-5*time.Second), s.carry(ask)); len(own.Effects.Replies) > 0 || len(s.hall.Hearings()) > 0 {
-			t.Fatalf("its own block replied %+v", own.Effects.Replies)
+		s.blockAt(ends.Add(-c.back - c.stall))
+		if own := s.blockAt(ends.Add(-c.back), s.carry(ask)); len(own.Effects.Replies) > 0 || len(s.hall.Hearings()) > 0 {
+			t.Fatalf("%+v: its own block replied %+v", c, own.Effects.Replies)
 		}
 		if replies := s.blockAt(ends.Add(time.Second)).Effects.Replies; len(replies) != 1 || replies[0].Refusal == nil || replies[0].Refusal.Code == accounts.Full {
-			t.Errorf("the next block replied %+v", replies)
+			t.Errorf("%+v: the next block replied %+v", c, replies)
 		}
+	}
+}
+
+// A checkpoint is encoded while later blocks are applied.
+func TestACheckpointKeepsAQuestionUndated(t *testing.T) {
+	s := begin(t)
+	s.block(s.carry(s.ask("k")))
+	want, frozen := slices.Concat(slices.Collect(s.hall.Freeze())...), s.hall.Freeze()
+	s.block(s.shares()...)
+	if got := slices.Concat(slices.Collect(frozen)...); !slices.Equal(got, want) {
+		t.Error("the next block changed it")
 	}
 }
 
