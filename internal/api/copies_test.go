@@ -93,8 +93,12 @@ func TestAQuestionThatWaitedForItsDateIsNotCarriedAgain(t *testing.T) {
 		n, carried := newNetwork(t), new(atomic.Int64)
 		check(t, n.client().Amend(t.Context(), "kessa", "raise", client.Amendment{Params: []byte(`{"payout": 7}`), Starts: "+30d"}))
 		n.urls, n.undated = nil, true
-		n.serve(api.New(n.nodes[0].config, datingNode{countingNode{n.nodes[0], carried}}))
-		if n.ask("k") != n.ask("k") || carried.Load() != 1 {
+		for _, node := range n.nodes {
+			n.serve(api.New(node.config, datingNode{countingNode{node, carried}}))
+		}
+		at, sendAgain := n.eavesdropper()
+		_, err := n.client().From(at).Ask(t.Context(), "kessa", "k", nil)
+		if check(t, err); sendAgain() != http.StatusAccepted || carried.Load() != 1 {
 			t.Errorf("it was carried %d times", carried.Load())
 		}
 	})
