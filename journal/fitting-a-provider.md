@@ -50,6 +50,9 @@ It would go on making the calls that only save seconds, report no backlog, and t
 
 In the judge's tests it then gets over 85% of what a provider allows, with at most two refusals a second, whether that is one call at once, twenty, or 200 a minute.
 
+A page that is over a quota by itself is refused for ever. As the oldest call it took every trial after a refusal, and its application's other hearings got no call at all.
+So a call's refusals teach nothing after its third, and its rests double up to six seconds.
+
 A server that queues gives no 429, only timeouts. Our first rule let the limit grow while replies took under twice the quickest. A server with one slot then timed out 31 calls in ten minutes, and gave 15 replies of 30, since in a queue even the quickest is slow.
 It now grows only on a reply that is prompt, no slower than before, or out of order. A queue gives none of those.
 

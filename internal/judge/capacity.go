@@ -17,6 +17,10 @@ const (
 	quotaSeconds, secondsKept = 60, 600
 	// After a refusal, one call is tried once refusalRest has passed, and twice as many each time that it passes again.
 	refusalRest, mostRests = 500 * time.Millisecond, 16
+	// A call that is refused again and again may be over a quota all by itself. It then says nothing of the others, and rests ever longer.
+	mostTelling, mostBackoffs = 3, 5
+	// refusalMemory is how long a limit stands that no refusal has borne out. An idle validator has no replies to raise it.
+	refusalMemory = 10 * time.Minute
 	// promptReply is a time within which a call cannot have queued for long.
 	promptReply = 30 * time.Second
 	// firstReplies is how many are averaged plainly, since a moving mean would take hundreds to get from a second to a minute.
@@ -31,7 +35,7 @@ type capacity struct {
 	replied  []second  // the latest that had any reply, oldest first
 	passedBy time.Time // when the latest call began that has been answered
 
-	refusedAt time.Time // zero once its rests are over
+	refusedAt time.Time // zero once that is forgotten
 	tried     int       // calls since, less those that only took the place of one that was answered
 
 	queues   bool          // the limit last fell by a timeout
@@ -47,9 +51,15 @@ type second struct{ unix, replies int64 }
 // startCalls returns the calls that can begin.
 func (j *Judge) startCalls() []*Call {
 	c, limit := &j.capacity, j.calls.limit
-	rests := j.now.Sub(c.refusedAt) / refusalRest
-	if c.refusedAt.IsZero() || rests > mostRests {
-		c.refusedAt = time.Time{}
+	if c.refusedAt.IsZero() {
+		return j.calls.start(j.now)
+	}
+	since := j.now.Sub(c.refusedAt)
+	if since > refusalMemory && !c.queues {
+		j.calls.limit, c.refusedAt = c.most, time.Time{}
+	}
+	rests := since / refusalRest
+	if rests > mostRests {
 		return j.calls.start(j.now)
 	}
 	j.calls.limit = min(limit, j.calls.running+1<<rests-1-c.tried)
@@ -64,7 +74,7 @@ func (j *Judge) learnCapacity(call *Call, err error) {
 	switch {
 	case err == nil || errors.Is(err, ErrMalformed):
 		j.noteReply(call)
-	case call.phase == probing:
+	case call.phase == probing, errors.Is(err, ErrBusy) && call.refusals >= mostTelling:
 	case errors.Is(err, ErrBusy):
 		busyFor := time.Duration(c.repliesAfter(c.lastReply()-quotaSeconds)) * j.calls.latency
 		byQuota := int(busyFor.Seconds() / quotaSeconds * 9 / 8) // The eighth keeps chance refusals from wearing it down.
@@ -74,6 +84,18 @@ func (j *Judge) learnCapacity(call *Call, err error) {
 		j.lowerLimit(c.repliesAfter(call.since.Unix()) / 2)
 		c.queues, c.quickest = true, j.now.Sub(call.since)/2
 	}
+}
+
+// backOff lengthens the rest of a call that has been refused.
+func (c *Call) backOff(now time.Time) {
+	c.since = now.Add(tick << min(c.refusals, mostBackoffs))
+	c.refusals++
+}
+
+// hasMovedFrom reports whether the limit is far enough from what was last reported to be news.
+func (j *Judge) hasMovedFrom(slots int) bool {
+	limit := j.calls.limit
+	return limit >= 2*slots || 2*limit <= slots || limit == j.capacity.most && limit != slots
 }
 
 // wasPassed reports whether a later call has been answered, so that no queue explains why this one has not.

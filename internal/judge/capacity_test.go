@@ -119,3 +119,48 @@ func TestAModelThatOnlyTimesOutIsSaidToBeSlow(t *testing.T) {
 		t.Errorf("it says %q, after %d calls in two minutes", said, st.failures)
 	}
 }
+
+// refusing lets time pass while the provider refuses the calls that a function picks. It returns the slots that were last reported.
+func refusing(s *stage, long time.Duration, refuses func(*judge.Call) bool) (slots int) {
+	for end := s.clock + long; s.clock < end; s.clock += step {
+		s.judge.OnDuties(s.now(), s.hallClock(), s.duties)
+		work := s.judge.Ready()
+		work.Calls = slices.DeleteFunc(work.Calls, func(c *judge.Call) bool {
+			isRefused := refuses(c)
+			if isRefused {
+				s.judge.OnAnswered(s.now(), c, judge.Reply{}, judge.ErrBusy)
+			}
+			return isRefused
+		})
+		for _, h := range work.Records.Health {
+			slots = int(h.Slots)
+		}
+		s.duties = nil
+		s.take(work)
+		s.deliver()
+	}
+	return slots
+}
+
+// Azure answers 429, with no figures, to a page that has more tokens than the account may send in a minute.
+func TestAPageThatIsAlwaysRefusedHoldsUpNoOther(t *testing.T) {
+	s := newStage(edited("one"), 128)
+	isTooLong := func(c *judge.Call) bool { return short(c.Page.URL) == "a" }
+	s.play(t, "sites a=53", "sit h1")
+	refusing(s, 10*time.Second, isTooLong)
+	for n := range 20 {
+		s.play(t, fmt.Sprintf("sites a/p%d=53", n), fmt.Sprintf("sit h%d place=p%d", n+2, n))
+	}
+	if refusing(s, 20*time.Second, isTooLong); len(s.votes) != 20 {
+		t.Errorf("it voted on %d of 20 other hearings", len(s.votes))
+	}
+}
+
+func TestAnIdleJudgeTakesItsSlotsBackAndSaysSo(t *testing.T) {
+	s := newStage(edited("one"), 128)
+	s.play(t, "sites a=53", "sit h1")
+	during := refusing(s, time.Second, func(*judge.Call) bool { return true })
+	if after := refusing(s, 11*time.Minute, func(*judge.Call) bool { return false }); during != 1 || after != 128 {
+		t.Errorf("it reports %d slots, and then %d", during, after)
+	}
+}

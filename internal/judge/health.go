@@ -177,10 +177,10 @@ func (j *Judge) health() []record.Health {
 	}
 	news := j.saidAt.IsZero() || now.Trouble != j.said.Trouble || now.Backlog > 2*j.said.Backlog || now.Backlog == 0 && j.said.Backlog > 0 && j.now.Sub(j.saidAt) >= 2*tick
 	pace := j.pace()
-	if !news && pace == j.saidPace && (now == record.Health{} || j.now.Sub(j.saidAt) < record.HealthEvery) {
+	if !news && !j.hasMovedFrom(j.saidSlots) && pace == j.saidPace && (now == record.Health{} || j.now.Sub(j.saidAt) < record.HealthEvery) {
 		return nil
 	}
-	j.said, j.saidAt, j.saidPace = now, j.now, pace
+	j.said, j.saidAt, j.saidPace, j.saidSlots = now, j.now, pace, j.calls.limit
 	now.Slots, now.Pace = uint16(min(j.calls.limit, math.MaxUint16)), pace
 	return []record.Health{now}
 }
