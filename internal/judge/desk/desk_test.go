@@ -55,7 +55,11 @@ func TestASeatCommitsThroughABusyAndCarelessProvider(t *testing.T) {
 		defer func() { stop(); <-d.stopped }()
 		go d.Run(ctx)
 
-		vote := Opened((<-sent).Commits[0], record.Voter{Hearing: 7})
+		said := <-sent
+		for len(said.Commits) == 0 && len(said.Health) == said.Len() { // The refusal changes the slots that it reports.
+			said = <-sent
+		}
+		vote := Opened(said.Commits[0], record.Voter{Hearing: 7})
 		if answer := must(must(must(delays.Bind(nil)).Ask([]byte("{}"))).RuleVote(must(delays.UnpackVote(vote)), nil, true)).Shown; !strings.Contains(answer.String(), `"minutes":90`) {
 			t.Errorf("it committed to %s", answer)
 		}
