@@ -107,9 +107,8 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 	// CometBFT lets a block name any validator as its proposer, and readers count distinct proposers to outlast censors.
 	fresh := bytes.Equal(req.ProposerAddress, a.proposer()) && timely && a.gossip.meetsDemands(position{req.Height, a.round()}, req.Txs)
 	if stamped && withinLimits(req.Txs[1:], numbers) && (fresh || a.hadPolka(req.Hash)) && a.allowsChanges(req.Height, req.Txs) {
-		voted := &promising{at: position{req.Height, a.round()}, txs: req.Txs}
-		a.courier.promising.Store(voted)
-		a.gossip.beginDraft(voted)
+		a.courier.promising.Store(&promising{at: position{req.Height, a.round()}, txs: req.Txs})
+		a.gossip.beginDraft(req.Height, req.Txs)
 		if a.round() == 0 {
 			a.notebook.opening = req.Height
 		}
@@ -150,6 +149,7 @@ func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (
 	a.recent.add(block)
 	a.doubtClock(req.Hash, block.Time)
 	a.pool.onBlock(req.Height, req.Txs)
+	a.gossip.beginDraft(req.Height, req.Txs) // The block may have come too late for this node's vote.
 	if err := a.clearance.onBlock(req.Height, req.Txs); err != nil {
 		a.fail(err)
 	} else if a.clearance.granted() {

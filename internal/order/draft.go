@@ -34,11 +34,11 @@ type draft struct {
 	parts    []*types.Part
 }
 
-// beginDraft starts a stream if this node proposes after the block that is being voted on, and that one is large.
+// beginDraft starts a stream if this node proposes after a block that is being voted on or has been decided, and that one is large.
 // Where all are each other's peers, a block takes one hop anyway. It runs on consensus's goroutine.
-func (g *gossip) beginDraft(voted *promising) {
-	at, size := position{height: voted.at.height + 1}, 0
-	for _, tx := range voted.txs {
+func (g *gossip) beginDraft(height int64, txs [][]byte) {
+	at, size := position{height: height + 1}, 0
+	for _, tx := range txs {
 		size += len(tx)
 	}
 	r := g.chain.at(at.height)
@@ -71,7 +71,7 @@ func (d *draft) openLanes() bool {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	s, hands := d.openStream(d.at), d.hands(d.at.height-1, lanes)
+	s, hands := d.openStream(d.at), d.hands(d.at.height-1, d.at.height, lanes)
 	if s == nil || len(hands) == 0 {
 		return false
 	}
@@ -106,7 +106,7 @@ func (d *draft) follow() {
 func (d *draft) addOffered() {
 	voted := d.courier.promising.Load()
 	for _, tx := range d.pool.take(earlyBytes) {
-		if d.size()+len(tx) <= earlyBytes && !voted.holds(voted.at, tx) {
+		if d.size()+len(tx) <= earlyBytes && (voted == nil || !voted.holds(voted.at, tx)) {
 			d.addField(txField, tx)
 		}
 	}

@@ -92,7 +92,7 @@ func gossipLimits(numbers int) limits {
 		kindStatus: 1, kindPull: len(stripe{}), kindSupply: len(stripe{}), kindWhole: 0, kindWant: 0, kindServed: 0, kindPruned: 0, kindPing: 0, kindPong: 0,
 		kindProposal: maxSignedBytes, kindVote: maxSignedBytes, kindPolka: majorityBytes, kindCommit: majorityBytes,
 		kindVotes: choiceBytes + numbers*rowBytes, kindTally: tallyHeaderBytes + choiceBytes + numbers*rowBytes,
-		kindLane: streamHeaderBytes, kindJoin: len(stripe{}), kindChunk: streamHeaderBytes + chunkBytes, kindOutline: streamHeaderBytes + maxOutlineBytes,
+		kindLane: streamHeaderBytes, kindJoin: len(stripe{}) + maxChunks, kindChunk: streamHeaderBytes + chunkBytes, kindOutline: streamHeaderBytes + maxOutlineBytes,
 		kindSeal: MaxSealBytes,
 		kindPart: maxPartBytes, kindDecided: maxDecidedBytes, kindDemand: demandHeaderBytes + maxDemanded,
 	}

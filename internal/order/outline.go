@@ -126,8 +126,8 @@ func (g *gossip) rebuild(at position) error {
 func (g *gossip) ingredients(at position) (_ *proposed, _ outline, chunks [][]byte) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s := g.streams.at(at.height)
-	if at != g.at || at.round != 0 || g.open.blocks[0] == nil || s == nil || s.outline == nil || s.tried || !s.missingLanes().empty() {
+	s := g.unfinished()
+	if at != g.at || s == nil || g.open.blocks[0] == nil || !s.missingLanes().empty() {
 		return nil, nil, nil
 	}
 	s.tried = true

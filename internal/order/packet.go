@@ -9,15 +9,11 @@ import "time"
 const laneLinger = 5 * time.Millisecond
 
 // patienceOf returns how long a frame may wait for company.
-func (g *gossip) patienceOf(f frame) time.Duration {
-	switch f.kind() {
-	case kindLane:
+func patienceOf(f frame) time.Duration {
+	if f.kind() == kindLane {
 		return laneLinger
-	case kindWhole: // Only a peer whose parts have stalled for a whole pause has any use for it.
-		return g.pause()
-	default:
-		return 0
 	}
+	return 0
 }
 
 // A packet is the frames that are to leave together. The zero packet is empty.

@@ -92,7 +92,7 @@ func (g *gossip) speak(p *peer) {
 		relays, hurried := g.takeHaste(p)
 		frames, wanted := g.outgoing(p)
 		for _, f := range frames {
-			next.add(f, g.patienceOf(f))
+			next.add(f, patienceOf(f))
 		}
 		if status := statusFrame(g.progress.get()); !bytes.Equal(status, said) {
 			patience := time.Duration(0)

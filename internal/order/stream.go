@@ -19,7 +19,7 @@ import (
 //
 // A stream is trusted with nothing but time. It binds its proposer to nothing, no sender takes it for a receipt, and
 // consensus sees only a block whose parts have the hash in the proposal. A node whose chunks stop coming
-// joins their lanes again at a peer that has the block. If it still cannot rebuild that, it pulls the parts.
+// asks for them at a peer that has the block, and in the end at all. If it still cannot rebuild the block, it pulls the parts.
 
 const (
 	// There is a lane for each of a proposer's peers. Three took half the offers, but a tenth longer on narrow uplinks.
@@ -39,7 +39,7 @@ type stream struct {
 	taps     map[*peer]*tap
 	outline  outline // nil until it has come
 	outlined time.Time
-	rejoined bool // whether it has sought its missing chunks elsewhere
+	rejoined bool // whether it has asked all its peers for the missing chunks
 	tried    bool // whether the block has been rebuilt, or has proved to be another
 }
 
@@ -171,32 +171,55 @@ func (g *gossip) join(s *stream, p *peer, offer frame) {
 	if s.offers[offer.number()] != nil {
 		return
 	}
-	lane := onePart(uint32(offer.number()))
 	s.offers[offer.number()] = offer
-	p.request(newFrame(kindJoin, offer.at(), lane[:]))
+	p.request(joinFrame(s.height, onePart(uint32(offer.number()))))
 	g.wakePeers()
 }
 
-// rejoin asks a peer for the lanes that have stalled, which costs far less than the block's parts would.
-// It reports false if that cannot help, or has been tried. The caller holds mu.
-func (g *gossip) rejoin(p *peer) bool {
-	s := g.streams.at(g.at.height)
-	if g.at.round != 0 || s == nil || s.outline == nil || s.tried || s.rejoined {
-		return false
+// unfinished returns the stream from which this round's block may yet be rebuilt, or else nil. The caller holds mu.
+func (g *gossip) unfinished() *stream {
+	if s := g.streams.at(g.at.height); g.at.round == 0 && s != nil && s.outline != nil && !s.tried {
+		return s
 	}
-	stalled := s.missingLanes()
-	s.rejoined = true
-	p.request(newFrame(kindJoin, g.at, stalled[:]))
-	return true
+	return nil
+}
+
+// rejoin asks another peer for the chunks that are missing. The block's parts would be a whole second copy, on links that
+// may be slow for having too much to carry. The caller holds the gossip's mutex.
+func (s *stream) rejoin(p *peer) {
+	var held []int
+	for number, chunk := range s.chunks {
+		if chunk != nil {
+			held = append(held, number)
+		}
+	}
+	p.request(joinFrame(s.height, s.missingLanes(), held...))
+}
+
+// joinFrame names some lanes, and then has a byte for each chunk that is not wanted.
+func joinFrame(height int64, lanes stripe, held ...int) frame {
+	f := newFrame(kindJoin, position{height: height}, lanes[:])
+	for _, number := range held {
+		f = append(f, byte(number))
+	}
+	return f
 }
 
 func (g *gossip) onJoin(p *peer, f frame) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if s := g.streams.at(f.at().height); s != nil {
-		s.with(p).joined = s.with(p).joined.with(stripeIn(f))
-		signal(p.wake)
+	s := g.streams.at(f.at().height)
+	if s == nil || len(f.body()) < len(stripe{}) {
+		return
 	}
+	t := s.with(p)
+	t.joined = t.joined.with(stripeIn(f))
+	for _, number := range f.body()[len(stripe{}):] {
+		if int(number) < maxChunks {
+			t.sent[number] = true
+		}
+	}
+	signal(p.wake)
 }
 
 func (g *gossip) admitChunk(f frame) (news bool, err error) {
@@ -219,8 +242,7 @@ func (g *gossip) keepChunk(s *stream, f frame) {
 
 // isStreaming reports whether a block is on its way as a stream, so that its parts would be a second copy. The caller holds mu.
 func (g *gossip) isStreaming(at position) bool {
-	s := g.streams.at(at.height)
-	return at.round == 0 && s != nil && s.outline != nil && !s.tried && time.Since(g.spreadAt(at).stirred) < g.pause()/2
+	return at == g.at && g.unfinished() != nil && time.Since(g.spreadAt(at).stirred) < g.pause()/2
 }
 
 // missingLanes returns those of the chunks that the outline needs, and that are not here.

@@ -153,13 +153,17 @@ func TestAStalledLaneIsJoinedAgainAtAPeerThatHasTheBlock(t *testing.T) {
 		s.propose(withholder)
 		s.from(honest, kindWhole, nil)
 		s.kindsSent(waiting)
-		var sent map[kind]stripe
-		s.await("a request", func() bool { sent = sentTo(s.victim, honest); return len(sent) > 0 })
-		if len(sent) != 1 || sent[kindJoin] != onePart(1) {
-			t.Errorf("it asks for %08b", sent)
+		s.kindsSent(honest)
+		var sent [][]byte
+		s.await("a request", func() bool { sent, _ = s.victim.gossip.outgoing(honest); return len(sent) > 0 })
+		if want := joinFrame(1, onePart(1), 0, 2); len(sent) != 1 || !bytes.Equal(sent[0], want) {
+			t.Errorf("it sends %x", sent)
 		}
 		if s.send(honest, kindChunk, 1, s.chunks[1]); !s.hasBlock() || s.kindsSent(waiting)[kindWhole] != 1 {
 			t.Error("it lacks the block, or does not say that it has it")
+		}
+		if s.from(waiting, kindJoin, joinFrame(1, firstParts(lanes), 0, 2).body()); s.kindsSent(waiting)[kindChunk] != 1 {
+			t.Error("it does not send just the chunk that a peer lacks")
 		}
 	})
 }
@@ -401,6 +405,25 @@ func TestRelaysThatTakeEveryLaneAndSendNothingFailNoRound(t *testing.T) {
 			t.Error("the liars kept no chunk from anybody")
 		}
 		n.agree(slices.DeleteFunc(n.all(), func(i int) bool { return slices.Contains(liars, i) })...)
+	})
+}
+
+func TestAProposerThatNeverVotedOnTheLastBlockStillStreamsItsOwn(t *testing.T) {
+	virtual.Parallel(t, func(t *testing.T) {
+		c := newCluster(t, usualPeers+2)
+		r := newRoster(c.configs[0])
+		c.configs[r.proposer(1)].Pace = patience
+		c.start(r.proposer(1))
+		l := &liar{cluster: c, victim: c.nodes[r.proposer(1)], self: r.proposer(0), stamp: stampTx(time.Now())}
+		l.state = l.victim.consensus.GetState()
+		ahead := fakePeers(l.victim, 1)[0]
+		l.victim.gossip.onStatus(ahead, statusFrame(moment{position: position{height: 2}}))
+		parts, id := l.makeBlock(strings.Repeat("x", chunkBytes))
+		commit := l.votes(int64(r.size()), precommit, id).MakeExtendedCommit(types.ABCIParams{}).ToCommit()
+		script{l}.must(l.tell(kindDecided, position{height: 1}, encodeDecided(parts, commit)))
+		if sent := (&streamer{script: script{l}}).kindsSent(ahead); sent[kindLane] != lanes {
+			t.Errorf("it sends %v", sent)
+		}
 	})
 }
 

@@ -182,7 +182,7 @@ func (g *gossip) shelvePart(f frame, part uint32) {
 
 // deal divides this node's own block among its peers. The caller holds mu.
 func (g *gossip) deal(at position, parts uint32) {
-	s, hands := g.spreadAt(at), g.hands(at.height, parts)
+	s, hands := g.spreadAt(at), g.hands(at.height, at.height, parts)
 	s.all = firstParts(parts)
 	if len(hands) == 0 {
 		return // Each pulls what it lacks when it gets here.
@@ -197,12 +197,12 @@ func (g *gossip) deal(at position, parts uint32) {
 	}
 }
 
-// hands divides some parts or lanes among the peers at a height in each region. If there are
+// hands divides some parts or lanes among each region's peers that are at some heights. If there are
 // more peers than things, some get the same. The caller holds mu.
-func (g *gossip) hands(height int64, things uint32) map[*peer]stripe {
+func (g *gossip) hands(lowest, highest int64, things uint32) map[*peer]stripe {
 	ready := slices.DeleteFunc(slices.Clone(g.peers), func(p *peer) bool {
-		soon := p.isFar() && p.at.height == height-1 // Its word is most likely on the way.
-		return p.at.height != height && !soon
+		soon := p.isFar() && p.at.height == lowest-1 // Its word is most likely on the way.
+		return (p.at.height < lowest || p.at.height > highest) && !soon
 	})
 	hands := map[*peer]stripe{}
 	for _, region := range regionsOf(ready) {
@@ -281,11 +281,15 @@ func (g *gossip) watchParts(at position, pausesLeft int) {
 	time.AfterFunc(g.pause(), func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		switch {
+		switch s := g.unfinished(); {
 		case g.at != at || g.spreadAt(at).missing().empty():
 		case pausesLeft > 1:
 			g.pullIfStalled()
 			g.watchParts(at, pausesLeft-1)
+		case s != nil && !s.rejoined:
+			g.pullRest(g.peers...)
+			s.rejoined = true
+			g.watchParts(at, pauses/2)
 		default: // A liar may be sending them by the drop.
 			g.pullRest(g.peers...)
 		}
@@ -299,22 +303,21 @@ func (g *gossip) pullIfStalled() {
 		return
 	}
 	able := slices.DeleteFunc(slices.Clone(g.peers), func(p *peer) bool { return !s.with(p).whole || s.with(p).askedForRest })
-	if len(able) == 0 {
-		return
-	}
-	if p := able[rand.N(len(able))]; g.rejoin(p) {
-		s.stirred = time.Now()
-	} else {
-		g.pullRest(p)
+	if len(able) > 0 {
+		g.pullRest(able[rand.N(len(able))])
 	}
 }
 
-// pullRest asks for all that is missing of this round's block. The caller holds mu.
+// pullRest asks for all that is missing of this round's block: for chunks while there is hope of those, and otherwise for parts. The caller holds mu.
 func (g *gossip) pullRest(from ...*peer) {
 	s := g.spreadAt(g.at)
 	missing := s.missing()
 	for _, p := range from {
 		s.with(p).askedForRest, s.stirred = true, time.Now()
-		p.request(newFrame(kindPull, g.at, missing[:]))
+		if stream := g.unfinished(); stream != nil && !stream.rejoined {
+			stream.rejoin(p)
+		} else {
+			p.request(newFrame(kindPull, g.at, missing[:]))
+		}
 	}
 }

@@ -33,7 +33,7 @@ func sentTo(node *Comet, p *peer) map[kind]stripe {
 		case kindPart:
 			part, _, _ := decodePart(f)
 			sent[k] = sent[k].with(onePart(part.Index))
-		case kindPull, kindSupply, kindJoin:
+		case kindPull, kindSupply:
 			sent[k] = sent[k].with(stripeIn(f))
 		default:
 		}
