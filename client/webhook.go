@@ -19,12 +19,13 @@ import (
 // contracts, and on the questions that it asked. They come at least once, and in order on each contract.
 // Set it at two nodes to outlast the loss of one.
 type Webhook struct {
-	Name   string      `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$" example:"books"`
-	URL    string      `json:"url" maxLength:"2048" pattern:"^https?://[!-~]+$" example:"https://insurer.example/hooks/tallyhall"`
-	Secret string      `json:"secret" pattern:"^whsec_([A-Za-z0-9+/]{4}){8,21}([A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?$" doc:"whsec_ and then 24 to 64 random bytes, in base64."`
-	Types  []EventType `json:"types,omitempty" enum:"question.accepted,question.appealed,question.upheld,question.overturned,question.parked,question.final,question.undetermined" doc:"The events to send; all by default."`
-	Payers []string    `json:"payers,omitempty" maxItems:"64" maxLength:"128" doc:"Other applications whose events to send too, on those of their contracts that name you."`
-	After  string      `json:"after,omitempty" pattern:"^(now|[0-9]{1,18}(-[0-9]{1,18}-[0-9]{1,9})?)$" doc:"The id of the event to start after, or now; 0 by default. It is ignored if the webhook exists."`
+	Name      string      `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$" example:"books"`
+	URL       string      `json:"url" maxLength:"2048" pattern:"^https?://[!-~]+$" example:"https://insurer.example/hooks/tallyhall"`
+	Secret    string      `json:"secret" pattern:"^whsec_([A-Za-z0-9+/]{4}){8,21}([A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?$" doc:"whsec_ and then 24 to 64 random bytes, in base64."`
+	OldSecret string      `json:"old_secret,omitempty" pattern:"^whsec_([A-Za-z0-9+/]{4}){8,21}([A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?$" doc:"The secret that this one replaces. Deliveries have both signatures, until you set the webhook without it."`
+	Types     []EventType `json:"types,omitempty" enum:"question.accepted,question.appealed,question.upheld,question.overturned,question.parked,question.final,question.undetermined" doc:"The events to send; all by default."`
+	Payers    []string    `json:"payers,omitempty" maxItems:"64" maxLength:"128" doc:"Other applications whose events to send too, on those of their contracts that name you."`
+	After     string      `json:"after,omitempty" pattern:"^(now|[0-9]{1,18}(-[0-9]{1,18}-[0-9]{1,9})?)$" doc:"The id of the event to start after, or now; 0 by default. It is ignored if the webhook exists."`
 }
 
 // A WebhookStatus is how a webhook is doing.

@@ -51,12 +51,14 @@ func webhookSetCommand() *cobra.Command {
 		Short: "Add or change a webhook, and print its secret",
 		Long: `Set adds a webhook or changes one. Deliveries are signed with the secret in
 $TALLYHALL_WEBHOOK_SECRET, or else with a new one. Set it at two nodes, with the
-same secret, to outlast the loss of one.`,
+same secret, to outlast the loss of one. While you change secrets, put the earlier
+one in $TALLYHALL_WEBHOOK_OLD_SECRET, and deliveries have both signatures.`,
 		Example: "  tallyhall webhook set books https://insurer.example/hooks/tallyhall --type final,undetermined",
 		Args:    cobra.ExactArgs(2),
 	}, func(ctx context.Context, s session, node int, args []string) error {
 		hook.Name, hook.URL, hook.Types = args[0], args[1], eventTypes(types)
 		hook.Secret = cmp.Or(os.Getenv("TALLYHALL_WEBHOOK_SECRET"), client.NewWebhookSecret())
+		hook.OldSecret = os.Getenv("TALLYHALL_WEBHOOK_OLD_SECRET")
 		if _, err := s.SetWebhookAt(ctx, node, hook); err != nil {
 			if status := client.StatusCode(err); status/100 != 4 { // Nothing else would ever show a new secret.
 				err = fmt.Errorf("%w; if it was set, it has a secret that was not shown, so run this again", err)

@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -93,11 +94,7 @@ func (b *Board) post(ctx context.Context, h *hook, event *client.Event) error {
 	if err != nil {
 		return err
 	}
-	signer, err := standard.NewWebhook(h.Secret)
-	if err != nil {
-		return err
-	}
-	signature, err := signer.Sign(event.ID, now, body)
+	signature, err := h.sign(event.ID, now, body)
 	if err != nil {
 		return err
 	}
@@ -124,6 +121,23 @@ func (b *Board) post(ctx context.Context, h *hook, event *client.Event) error {
 		return errGone
 	}
 	return answered{response.StatusCode, time.Duration(min(client.RetryAfter(response.Header), longestRest)) * time.Second}
+}
+
+// sign returns a signature for each of the hook's secrets.
+func (h *hook) sign(id string, at time.Time, body []byte) (string, error) {
+	var signatures []string
+	for _, secret := range slices.Compact([]string{h.Secret, cmp.Or(h.OldSecret, h.Secret)}) {
+		signer, err := standard.NewWebhook(secret)
+		if err != nil {
+			return "", err
+		}
+		signature, err := signer.Sign(id, at, body)
+		if err != nil {
+			return "", err
+		}
+		signatures = append(signatures, signature)
+	}
+	return strings.Join(signatures, " "), nil
 }
 
 // answered is a receiver's status, other than success.

@@ -83,7 +83,7 @@ func digest(of ...any) string {
 
 // digest hides the URL, since it covers the secret too. The file does not tell an empty list from none.
 func (h *hook) digest() string {
-	return digest(h.Key, h.URL, h.Secret, append([]string{""}, h.Payers...), fmt.Sprint(h.Types))
+	return digest(h.Key, h.URL, h.Secret+h.OldSecret, append([]string{""}, h.Payers...), fmt.Sprint(h.Types))
 }
 
 // review holds app's unchecked and unsettled hooks against its note. The caller has synced, and holds the lock.

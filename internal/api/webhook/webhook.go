@@ -249,13 +249,19 @@ func (b *Board) Run(ctx context.Context, feed Feed) {
 	}
 }
 
-func (b *Board) check(w client.Webhook) *Refusal {
-	encoded, prefixed := strings.CutPrefix(w.Secret, "whsec_")
+func isSecret(text string) bool {
+	encoded, prefixed := strings.CutPrefix(text, "whsec_")
 	secret, err := base64.StdEncoding.DecodeString(encoded)
+	return prefixed && err == nil && len(secret) >= 24 && len(secret) <= 64
+}
+
+func (b *Board) check(w client.Webhook) *Refusal {
 	switch {
 	case !validName.MatchString(w.Name):
 		return &Refusal{"name", "use up to 128 letters, digits, dots, dashes and underscores"}
-	case !prefixed || err != nil || len(secret) < 24 || len(secret) > 64:
+	case w.OldSecret != "" && !isSecret(w.OldSecret):
+		return &Refusal{"old_secret", "send the secret that the webhook had, or leave this out"}
+	case !isSecret(w.Secret):
 		return &Refusal{"secret", "send whsec_ and then 24 to 64 random bytes, in base64"}
 	case len(w.URL) > maxURL:
 		return &Refusal{"url", fmt.Sprintf("send at most %d bytes", maxURL)}

@@ -914,3 +914,33 @@ func testHungReceiversTakeOnlyTheSocketsThatTheNodeCanSpare(t *testing.T) {
 		}
 	}
 }
+
+func TestBothSecretsSignWhileOneReplacesTheOther(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		b, _ := run(t, filepath.Join(t.TempDir(), "webhooks.json"), Config{AllowPrivate: true}, history{1, 1})
+		newer, accepted := client.NewWebhookSecret(), make(chan [2]bool, 64)
+		receiver := virtual.Server(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body)
+			signedBy := func(known string) bool {
+				checker, _ := standard.NewWebhook(known)
+				return checker.Verify(body, r.Header) == nil
+			}
+			accepted <- [2]bool{signedBy(secret), signedBy(newer)}
+		}))
+		defer receiver.Close()
+		set := func(name, old string) error {
+			_, err := b.Set(t.Context(), "acme", nil, client.Webhook{Name: name, URL: receiver.URL, Secret: newer, OldSecret: old}, nil)
+			return err
+		}
+		for _, old := range []string{secret, ""} {
+			if err := set(fmt.Sprint("books", len(old)), old); err != nil {
+				t.Fatal(err)
+			} else if got := <-accepted; got != [2]bool{old != "", true} {
+				t.Errorf("with the old secret %q, the old and the new secrets accept a delivery: %v", old, got)
+			}
+		}
+		if err := set("books", "whsec_short"); err == nil || !strings.Contains(err.Error(), "the secret that the webhook had") {
+			t.Errorf("a malformed old secret gives %v", err)
+		}
+	})
+}

@@ -2721,6 +2721,8 @@ export interface components {
             after?: string | null;
             /** @example books */
             name: string;
+            /** @description The secret that this one replaces. Deliveries have both signatures, until you set the webhook without it. */
+            old_secret?: string | null;
             /** @description Other applications whose events to send too, on those of their contracts that name you. */
             payers?: string[] | null;
             /** @description whsec_ and then 24 to 64 random bytes, in base64. */

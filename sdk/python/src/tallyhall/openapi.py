@@ -484,6 +484,7 @@ Payer: TypeAlias = str
 class Webhook(TypedDict):
     after: NotRequired[str | None]
     name: str
+    old_secret: NotRequired[str | None]
     payers: NotRequired[list[Payer] | None]
     secret: str
     types: NotRequired[
