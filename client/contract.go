@@ -36,6 +36,9 @@ type Policy struct {
 	Public bool      `json:"public,omitempty" doc:"Anyone may read it and its questions."`
 	Cover  Cover     `json:"cover,omitzero" required:"false"`
 	Watch  *Schedule `json:"watch,omitempty"`
+
+	Currency string          `json:"currency,omitempty" pattern:"^[A-Z][A-Z0-9]{2,7}$" doc:"Of its amounts, such as EUR. Totals keep currencies apart. It never changes."`
+	Metadata json.RawMessage `json:"metadata,omitempty" doc:"A JSON object of up to 1 KiB, which comes back with each of its questions. It never changes, and goes on the log, so it should hold nothing personal."`
 }
 
 // A Contract is a template with its parameters filled in, and what it
@@ -46,6 +49,8 @@ type Contract struct {
 	Owner      string          `json:"owner"`
 	Params     json.RawMessage `json:"params"`
 	State      json.RawMessage `json:"state"`
+	Currency   string          `json:"currency,omitempty"`
+	Metadata   json.RawMessage `json:"metadata,omitempty"`
 	CoverLeft  *int64          `json:"cover_left,omitempty" doc:"The most that an incident could still be paid under the present terms. Absent if they have no limit."`
 	Askers     []string        `json:"askers,omitempty"`
 	Appellants []string        `json:"appellants,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"maps"
 	"math/big"
 	"net/url"
 	"strconv"
@@ -86,11 +87,35 @@ type Totals struct {
 	Undetermined int      `json:"undetermined"`
 	Disputed     int      `json:"disputed"`
 	Parked       int      `json:"parked"`
-	Awarded      *big.Int `json:"awarded" doc:"The sum of the awards, accepted and final."`
-	Paid         *big.Int `json:"paid"`
+	Awarded      *big.Int `json:"awarded" doc:"The sum of the awards, accepted and final, on policies that have no currency."`
+	Paid         *big.Int `json:"paid" doc:"On policies that have no currency."`
 	Tokens       Tokens   `json:"tokens" doc:"The sum of what they cost."`
 
+	Currencies map[string]Sums `json:"currencies,omitempty" doc:"The sums on policies that have a currency, by its code."`
+
 	Next string `json:"next,omitempty" doc:"Present if there were too many to count at once. Pass it as cursor, and add what comes back."`
+}
+
+// Sums are amounts in one currency.
+type Sums struct {
+	Awarded *big.Int `json:"awarded"`
+	Paid    *big.Int `json:"paid"`
+}
+
+// AddSums adds amounts to those in their currency, which may be "".
+func (t *Totals) AddSums(currency string, awarded, paid *big.Int) {
+	sums, isKnown := t.Currencies[currency]
+	if currency == "" {
+		sums = Sums{t.Awarded, t.Paid}
+	} else if !isKnown {
+		if t.Currencies == nil {
+			t.Currencies = map[string]Sums{}
+		}
+		sums = Sums{new(big.Int), new(big.Int)}
+		t.Currencies[currency] = sums
+	}
+	sums.Awarded.Add(sums.Awarded, awarded)
+	sums.Paid.Add(sums.Paid, paid)
 }
 
 // Totals counts the questions that a filter picks, and adds up what they paid.
@@ -100,13 +125,19 @@ func (c *Client) Totals(ctx context.Context, f Filter) (*Totals, error) {
 	for t, err := range walk(ctx, c, "/v1/questions/totals", f.query(), 0, whole) {
 		if err != nil {
 			return nil, err
-		} else if t.Awarded == nil || t.Paid == nil {
-			return nil, errors.New("a node gave totals without their sums")
+		}
+		all := map[string]Sums{"": {t.Awarded, t.Paid}}
+		maps.Copy(all, t.Currencies)
+		for currency, sums := range all {
+			if sums.Awarded == nil || sums.Paid == nil {
+				return nil, errors.New("a node gave totals without their sums")
+			}
+			sum.AddSums(currency, sums.Awarded, sums.Paid)
 		}
 		*sum = Totals{
 			Count: sum.Count + t.Count, Pending: sum.Pending + t.Pending, Accepted: sum.Accepted + t.Accepted, Final: sum.Final + t.Final,
 			Undetermined: sum.Undetermined + t.Undetermined, Disputed: sum.Disputed + t.Disputed, Parked: sum.Parked + t.Parked,
-			Awarded: t.Awarded.Add(sum.Awarded, t.Awarded), Paid: t.Paid.Add(sum.Paid, t.Paid), Tokens: sum.Tokens.Plus(t.Tokens),
+			Awarded: sum.Awarded, Paid: sum.Paid, Currencies: sum.Currencies, Tokens: sum.Tokens.Plus(t.Tokens),
 		}
 	}
 	return sum, nil

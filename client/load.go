@@ -71,7 +71,7 @@ func (c *Client) Create(ctx context.Context, template string, policies ...Policy
 	var refused []*RowError
 	lots, err := pack(policies)
 	if err == nil {
-		refused, lots, err = c.checkLots(ctx, template, policies, lots)
+		refused, lots, err = c.checkLots(ctx, template, policies, lots, quietly)
 	}
 	if len(refused) > 0 {
 		err = refused[0]
@@ -79,8 +79,38 @@ func (c *Client) Create(ctx context.Context, template string, policies ...Policy
 	if err != nil {
 		return &LoadError{Refused: refused, Err: err, of: len(policies)}
 	}
-	return c.loadLots(ctx, template, policies, lots)
+	return c.loadLots(ctx, template, policies, lots, quietly)
 }
+
+// A Load is [Client.Create] in two steps, each of which tells how many more policies it has dealt with. It may tell that concurrently.
+type Load struct {
+	client   *Client
+	template string
+	policies []Policy
+	lots     []*lot
+}
+
+// NewLoad sends nothing yet.
+func (c *Client) NewLoad(template string, policies []Policy) (*Load, error) {
+	lots, err := pack(policies)
+	return &Load{c, template, policies, lots}, err
+}
+
+// Check is [Client.CheckPolicies].
+func (l *Load) Check(ctx context.Context, progress func(more int)) (refused []*RowError, _ error) {
+	refused, lots, err := l.client.checkLots(ctx, l.template, l.policies, l.lots, progress)
+	if err == nil {
+		l.lots = lots // They have been cut to fit.
+	}
+	return refused, err
+}
+
+// Make makes the policies, checked or not. Any error is a [*LoadError].
+func (l *Load) Make(ctx context.Context, progress func(more int)) error {
+	return l.client.loadLots(ctx, l.template, l.policies, l.lots, progress)
+}
+
+func quietly(int) {}
 
 // CheckPolicies returns why each policy would be refused that would be, as over a third of the nodes report it. It makes none.
 func (c *Client) CheckPolicies(ctx context.Context, template string, policies []Policy) (refused []*RowError, _ error) {
@@ -88,12 +118,12 @@ func (c *Client) CheckPolicies(ctx context.Context, template string, policies []
 	if err != nil {
 		return nil, err
 	}
-	refused, _, err = c.checkLots(ctx, template, policies, lots)
+	refused, _, err = c.checkLots(ctx, template, policies, lots, quietly)
 	return refused, err
 }
 
 // checkLots also returns the lots, cut to what one request may hold.
-func (c *Client) checkLots(ctx context.Context, template string, policies []Policy, lots []*lot) (refused []*RowError, _ []*lot, _ error) {
+func (c *Client) checkLots(ctx context.Context, template string, policies []Policy, lots []*lot, progress func(int)) (refused []*RowError, _ []*lot, _ error) {
 	problems := clashes(policies, lots)
 	lots, err := eachPart(lots, func(l *lot) error {
 		k := dryRun[PolicyCheck]("/v1/templates/"+url.PathEscape(template)+"/checks", l.body())
@@ -111,6 +141,7 @@ func (c *Client) checkLots(ctx context.Context, template string, policies []Poli
 		for _, r := range found.Refused {
 			problems[l.first+r.Index] = l.place(&r.Problem)
 		}
+		progress(len(l.items))
 		return nil
 	})
 	if err != nil {
@@ -153,14 +184,17 @@ func (c *Client) load(ctx context.Context, template string, policies []Policy) e
 	if err != nil {
 		return &LoadError{Err: err, of: len(policies)}
 	}
-	return c.loadLots(ctx, template, policies, lots)
+	return c.loadLots(ctx, template, policies, lots, quietly)
 }
 
-func (c *Client) loadLots(ctx context.Context, template string, policies []Policy, lots []*lot) error {
+func (c *Client) loadLots(ctx context.Context, template string, policies []Policy, lots []*lot, progress func(int)) error {
 	lots, err := eachPart(lots, func(l *lot) error {
 		r := record.Request{Kind: record.Create, Subject: template, Body: l.array()}
 		err := c.acknowledge(ctx, r, "/v1/templates/"+url.PathEscape(template)+"/contracts", l.body())
 		l.made, l.inDoubt = err == nil, err != nil && !RefusedForGood(err)
+		if l.made {
+			progress(len(l.items))
+		}
 		return l.place(err)
 	})
 	if err == nil {
@@ -243,7 +277,9 @@ func eachPart(lots []*lot, do func(*lot) error) ([]*lot, error) {
 	return slices.Concat(parts...), err
 }
 
-func pack(policies []Policy) (lots []*lot, _ error) {
+func pack(policies []Policy) ([]*lot, error) { return packWithin(policies, record.MaxPolicies) }
+
+func packWithin(policies []Policy, bytes int) (lots []*lot, _ error) {
 	room := 0
 	for i, policy := range policies {
 		if len(policy.Params) == 0 {
@@ -254,7 +290,7 @@ func pack(policies []Policy) (lots []*lot, _ error) {
 			return nil, fmt.Errorf("contract %s: %w", policy.ID, err)
 		}
 		if len(item)+len(",") > room {
-			lots, room = append(lots, &lot{first: i}), record.MaxPolicies-len("[")
+			lots, room = append(lots, &lot{first: i}), bytes-len("[")
 		}
 		last := lots[len(lots)-1]
 		last.items, room = append(last.items, item), room-len(item)-len(",")

@@ -52,7 +52,8 @@ type PolicyFilter struct {
 	Params   json.RawMessage `json:"params,omitempty" doc:"Values that the policy's newest terms have."`
 }
 
-// A PolicyChange does the same to every policy that a filter picks. Set exactly one of its last four fields.
+// A PolicyChange does the same to every policy that a filter picks. Set exactly one of its last five fields.
+// For Rows, use [Client.CheckUpdate].
 type PolicyChange struct {
 	Contracts []string     `json:"contracts,omitempty" maxItems:"1000" doc:"To make the change: the ids on one page of its check. The SDKs fill this in."`
 	Filter    PolicyFilter `json:"filter"`
@@ -61,11 +62,14 @@ type PolicyChange struct {
 	Amend  *Amendment    `json:"amend,omitempty"`
 	Renew  *Renewal      `json:"renew,omitempty"`
 	Cancel *Cancellation `json:"cancel,omitempty"`
+	Rows   []Policy      `json:"rows,omitempty" doc:"Up to 1,000. Each policy as it should now be, with only a template in the filter. A row whose cover begins at or after the policy's end renews it, and any other amends it. What a row leaves out stays as it is."`
 }
 
 // A ChangeCheck says what a [PolicyChange] does to the policies that it picks.
 type ChangeCheck struct {
 	Changed   []string        `json:"changed" nullable:"false"`
+	Renewed   []string        `json:"renewed,omitempty" doc:"With rows: those that are renewed. Changed then has those that are amended."`
+	Missing   []string        `json:"missing,omitempty" doc:"With rows: the ids that none of your policies has."`
 	Proposed  []string        `json:"proposed" nullable:"false" doc:"Their move waits for the claimant's consent."`
 	Unchanged int             `json:"unchanged" doc:"How many are so already."`
 	Refused   []RefusedChange `json:"refused" nullable:"false"`
@@ -120,8 +124,8 @@ func (c *Client) ChangeAll(ctx context.Context, change PolicyChange, skipRefused
 
 // checkChange also returns the ids for each request.
 func (c *Client) checkChange(ctx context.Context, change PolicyChange) (found *ChangeCheck, pages [][]string, _ error) {
-	if change.Contracts != nil {
-		return nil, nil, fmt.Errorf("%w: the filter alone picks the policies, so leave out contracts", ErrUnsendable)
+	if change.Contracts != nil || change.Rows != nil {
+		return nil, nil, fmt.Errorf("%w: the filter alone picks the policies, so leave out contracts and rows", ErrUnsendable)
 	}
 	body, err := json.Marshal(change)
 	if err != nil {

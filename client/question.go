@@ -34,6 +34,9 @@ type Question struct {
 	Status   Status  `json:"status" enum:"pending,accepted,final,undetermined"`
 	Outcome  Outcome `json:"outcome,omitempty" enum:"awarded,denied,unresolved" doc:"Once it has ended. It is denied only if the evidence settles that nothing is owed. It is unresolved if the question is undetermined, or the evidence does not settle the sum, even where a part was paid. It follows from what the proof covers."`
 
+	Currency       string          `json:"currency,omitempty" doc:"The policy's, in which award and paid are."`
+	PolicyMetadata json.RawMessage `json:"policy_metadata,omitempty" doc:"As the policy was made with it."`
+
 	App           string          `json:"app" doc:"The application or the holder that asked."`
 	Key           string          `json:"key" doc:"The idempotency key that it was asked under, such as a claim number."`
 	Args          json.RawMessage `json:"args"`
@@ -112,6 +115,7 @@ func Sealed(r *record.Result) Question {
 		Rounds: r.Rounds, Position: r.Position, Answer: r.Answer, Ranges: r.Ranges, Note: r.Note, Award: r.Award, Paid: r.Paid, Tokens: TokensOf(r.Tokens),
 		Cause: r.Cause, Reason: r.Reason, EndedAt: time.UnixMilli(r.EndedAt).UTC(), Terms: r.Bound.Terms.String(), RecordDigest: r.Record.String(),
 	}
+	q.Currency, q.PolicyMetadata = r.Bound.Label.Parts()
 	if b := r.Bound; b.Version > 0 {
 		q.PolicyVersion, q.PolicyMadeAt, q.CoverFrom = b.Version, time.UnixMilli(b.MadeAt).UTC(), time.UnixMilli(b.CoverFrom).UTC()
 	}

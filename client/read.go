@@ -183,6 +183,17 @@ func (c *Client) Template(ctx context.Context, name string) (*Template, error) {
 	return get[Template]("template", "/v1/templates/"+url.PathEscape(name)).anywhere(ctx, c)
 }
 
+// WitnessedSource returns the source of a template, as over a third of the nodes report it.
+func (c *Client) WitnessedSource(ctx context.Context, name string) ([]byte, error) {
+	k := get[Template]("template", "/v1/templates/"+url.PathEscape(name))
+	k.word = func(t *Template) string { return inFull(&t.Source) }
+	t, err := k.anywhere(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	return []byte(t.Source), nil
+}
+
 // Validators returns every validator's standing, as one node reports it.
 func (c *Client) Validators(ctx context.Context) ([]Validator, error) {
 	validators, err := public[[]Validator]("validators", "/v1/validators").anywhere(ctx, c)

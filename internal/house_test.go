@@ -50,6 +50,7 @@ var mayKnow = map[string]string{
 	"store/pebblefs": "durable",
 	"order":          "durable signatures store/pebblefs turns",
 	"store":          "record durable",
+	"book":           "record contract client web/notation web/selector",
 	"client":         "record seal",
 	"cli/explain":    "client",
 	"api/explorer":   "",

@@ -29,6 +29,7 @@ type edit struct {
 	store    func()
 	watched  bool // its watch may need more room
 	proposes bool // a move, and does not make it
+	renews   bool // it is the renewal that a row asks for
 	ends     bool // it is a cancellation, which is always possible
 }
 
@@ -132,8 +133,10 @@ func readChange(body []byte) (*change, *Refusal) {
 		}
 	}
 	switch f := ch.Filter; {
-	case given != 1 || ch.body[0] != '{':
-		return nil, refusal(Invalid, "body", "give exactly one of move, amend, renew and cancel, as an object")
+	case given == 0 && ch.Rows != nil:
+		return ch, ch.checkRows()
+	case given != 1 || ch.Rows != nil || ch.body[0] != '{':
+		return nil, refusal(Invalid, "body", "give exactly one of move, amend, renew and cancel, as an object, or else rows")
 	case f.ID == "" && f.Template == "" && f.Prefix == "" && len(f.Params) == 0:
 		return nil, refusal(Invalid, "filter", "give a template, a prefix, params or an id")
 	case ch.kind == record.Move:
@@ -240,6 +243,8 @@ func (b *Books) considerChangeAll(v *visit) (Action, *Refusal) {
 	ch, refused := readChange(v.Body)
 	if refused != nil {
 		return nil, refused
+	} else if ch.Rows != nil {
+		return b.considerRows(v, ch)
 	}
 	ids := slices.Compact(slices.Sorted(slices.Values(ch.Contracts)))
 	if len(ids) == 0 || len(ids) > MaxChanged {

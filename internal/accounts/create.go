@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -17,6 +18,11 @@ const (
 	lastYear   = 9999
 	maxWaiting = 10 * 365 * 24 * time.Hour
 )
+
+const idRule = "use up to 128 letters, digits, dots, dashes, underscores and slashes, and begin with a letter or a digit; " +
+	"a number of any other form can go in the metadata"
+
+var validID = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._/-]{0,127}$`)
 
 // A draft is a policy as it was sent.
 type draft struct {
@@ -99,8 +105,8 @@ func (b *Books) newPolicies(v *visit, template *Template) (drafts, made []draft,
 	origins := make(map[string][8]byte, len(policies))
 	for i, p := range policies {
 		d := draft{Policy: p, index: i, origin: originOf(v.App, template.Name, p)}
-		if !validName.MatchString(p.ID) {
-			return nil, nil, d.refusal(Invalid, "id", nameRule)
+		if !validID.MatchString(p.ID) {
+			return nil, nil, d.refusal(Invalid, "id", idRule)
 		}
 		if p.Public && !v.key.Scopes.Has(record.ScopeRead) && b.stored(p.ID) == nil {
 			return nil, nil, blindPublisher()
@@ -160,6 +166,11 @@ func (d *draft) contract(v *visit, template *Template, now int64) (*Contract, *R
 		}
 		c.Holder = key
 	}
+	label, field, err := record.NewLabel(d.Currency, d.Metadata)
+	if err != nil {
+		return nil, d.refusal(Invalid, field, "%v", err)
+	}
+	c.Label = label
 	if d.Cover.Waiting != "" {
 		waiting, ok := contract.ParseDuration(d.Cover.Waiting)
 		if !ok || waiting < 0 || waiting > maxWaiting {

@@ -14,6 +14,7 @@ const (
 	NotPicked Effect = iota // by its filter
 	Unchanged               // it is so already
 	Changed
+	Renewed  // by its row
 	Proposed // it would wait for the claimant's consent
 	Refused
 )
@@ -31,6 +32,7 @@ type DryRun struct {
 	app    string
 	key    record.Key
 	change *change
+	bytes  int // of the change
 
 	visits []*visit
 	edits  []*edit
@@ -40,7 +42,7 @@ type DryRun struct {
 // NewDryRun reads a [record.Change], which need list no contracts.
 func NewDryRun(app string, key record.Key, body []byte) (*DryRun, *Refusal) {
 	ch, refused := readChange(body)
-	return &DryRun{app: app, key: key, change: ch}, refused
+	return &DryRun{app: app, key: key, change: ch, bytes: len(body)}, refused
 }
 
 // Filter returns that of the change.
@@ -49,15 +51,22 @@ func (d *DryRun) Filter() record.Filter { return d.change.Filter }
 // Plan adds a policy if the filter may pick it, and only looks things up. It reports false if no request could hold that too.
 // It never does so of another application's policy, whose id is private.
 func (d *DryRun) Plan(b *Books, id string) bool {
-	v := &visit{Request: &record.Request{Kind: record.ChangeAll, App: d.app}, key: d.key}
+	v := d.newVisit()
 	if c, _ := b.findContract(v, id); c != nil && d.change.mayPick(d.app, c) {
 		if len(d.edits) == MaxChanged || d.work > maxCreateWork {
 			return false
 		}
-		d.visits, d.edits = append(d.visits, v), append(d.edits, b.planChange(v, d.change, c))
-		d.work += v.work
+		d.add(v, b.planChange(v, d.change, c))
 	}
 	return true
+}
+
+func (d *DryRun) newVisit() *visit {
+	return &visit{Request: &record.Request{Kind: record.ChangeAll, App: d.app}, key: d.key}
+}
+
+func (d *DryRun) add(v *visit, e *edit) {
+	d.visits, d.edits, d.work = append(d.visits, v), append(d.edits, e), d.work+v.work
 }
 
 // Trials does the costly part for each policy in turn. It may run beside later blocks, and only once.
@@ -75,6 +84,8 @@ func (d *DryRun) Trials() iter.Seq[Trial] {
 				trial.Effect = Proposed
 			case size == 0:
 				trial.Effect = Unchanged
+			case e.renews:
+				trial.Effect = Renewed
 			}
 			if !yield(trial) {
 				return

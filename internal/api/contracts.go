@@ -170,6 +170,7 @@ func showContract(h *hall.Hall, c *accounts.Contract) *client.Contract {
 	if left, limited := h.Books().CoverLeft(c, current); limited {
 		shown.CoverLeft = &left
 	}
+	shown.Currency, shown.Metadata = c.Label.Parts()
 	showLife(shown, h.Books(), c)
 	for q := range h.OnDocket(c.ID) {
 		if len(shown.Docket) == maxDocketShown {
@@ -214,7 +215,7 @@ func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.Con
 		shown := showContract(h, c)
 		page.Contracts = append(page.Contracts, *shown)
 		past, _ := json.Marshal([]any{shown.Editions, shown.Lapses, shown.Proposed, shown.Watch}) // or else the page fails too
-		size += len(past) + len(shown.Params) + len(shown.State) + record.MaxName*(len(c.Askers)+len(c.Appellants)) + openBytes*len(shown.Docket)
+		size += len(past) + len(c.Label) + len(shown.Params) + len(shown.State) + record.MaxName*(len(c.Askers)+len(c.Appellants)) + openBytes*len(shown.Docket)
 		return true
 	})
 	return page, err

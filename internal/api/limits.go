@@ -110,7 +110,7 @@ func guard(mux, signed *http.ServeMux) http.Handler {
 // sizeOf is about what a question takes in a reply.
 func sizeOf(q *client.Question) int {
 	const fixed = 768
-	size := fixed + len(q.Args) + len(q.Metadata) + len(q.Answer) + len(q.Reason) + len(strings.Join(q.Links, ""))
+	size := fixed + len(q.Args) + len(q.Metadata) + len(q.PolicyMetadata) + len(q.Answer) + len(q.Reason) + len(strings.Join(q.Links, ""))
 	if q.Proof != nil {
 		size += fixed + len(q.Proof.Statement)*4/3
 	}

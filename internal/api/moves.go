@@ -61,16 +61,14 @@ func (s *server) checkChange(ctx context.Context, in *checkChangeInput) (*client
 		return nil, refused(refusal)
 	}
 	page := &client.ChangeCheck{Changed: []string{}, Proposed: []string{}, Refused: []client.RefusedChange{}}
-	prefix := cmp.Or(run.Filter().ID, run.Filter().Prefix)
-	err = s.eachContract(ctx, new(reader), max(in.Cursor, prefix), func(h *hall.Hall, id string, _ func() *accounts.Contract) bool {
-		if !strings.HasPrefix(id, prefix) {
-			return false
-		} else if !run.Plan(h.Books(), id) {
-			page.Next = id
-		}
-		return page.Next == ""
-	})
-	if err != nil {
+	if run.HasRows() {
+		s.backend.Read(func(h *hall.Hall) { page.Missing, refusal = run.PlanRows(h.Books()) })
+	} else {
+		page.Next, err = s.planPage(ctx, run, in.Cursor)
+	}
+	if refusal != nil {
+		return nil, refused(refusal)
+	} else if err != nil {
 		return nil, err
 	}
 	done, err := s.costly(ctx)
@@ -81,6 +79,9 @@ func (s *server) checkChange(ctx context.Context, in *checkChangeInput) (*client
 	share := 0.0
 	for trial := range run.Trials() {
 		if share > 0 && share+trial.Share > pageShare {
+			if run.HasRows() {
+				return nil, refused(accounts.TooManyRows())
+			}
 			page.Next = trial.Policy
 			break
 		}
@@ -90,6 +91,20 @@ func (s *server) checkChange(ctx context.Context, in *checkChangeInput) (*client
 	return page, nil
 }
 
+// planPage plans the change for the policies from a cursor on, and returns the first that did not fit.
+func (s *server) planPage(ctx context.Context, run *accounts.DryRun, cursor string) (next string, _ error) {
+	prefix := cmp.Or(run.Filter().ID, run.Filter().Prefix)
+	err := s.eachContract(ctx, new(reader), max(cursor, prefix), func(h *hall.Hall, id string, _ func() *accounts.Contract) bool {
+		if !strings.HasPrefix(id, prefix) {
+			return false
+		} else if !run.Plan(h.Books(), id) {
+			next = id
+		}
+		return next == ""
+	})
+	return next, err
+}
+
 func noteTrial(page *client.ChangeCheck, trial accounts.Trial) {
 	switch trial.Effect {
 	case accounts.NotPicked:
@@ -97,6 +112,8 @@ func noteTrial(page *client.ChangeCheck, trial accounts.Trial) {
 		page.Unchanged++
 	case accounts.Changed:
 		page.Changed = append(page.Changed, trial.Policy)
+	case accounts.Renewed:
+		page.Renewed = append(page.Renewed, trial.Policy)
 	case accounts.Proposed:
 		page.Proposed = append(page.Proposed, trial.Policy)
 	case accounts.Refused:

@@ -32,7 +32,7 @@ func (s *server) record(ctx context.Context, in *recordInput) (*client.Record, e
 		return nil, err
 	}
 	shown := view.Record(seen.record, asked)
-	shown.Summary = view.Summary(shown, asked, seen.record.Edition, seen.record.Submission.Links)
+	shown.Summary = view.Summary(shown, asked, seen.record.Edition, seen.record.Submission.Links, seen.question.Currency)
 	if in.Encoded {
 		shown.Encoded, shown.EncodedHearings = dossier.Cut(seen.encoded)
 	}

@@ -160,8 +160,7 @@ func (s *server) totals(ctx context.Context, in *totalsInput) (*client.Totals, e
 
 func count(t *client.Totals, q *client.Question) {
 	t.Count, t.Tokens = t.Count+1, t.Tokens.Plus(q.Tokens)
-	t.Awarded.Add(t.Awarded, big.NewInt(q.Award))
-	t.Paid.Add(t.Paid, big.NewInt(q.Paid))
+	t.AddSums(q.Currency, big.NewInt(q.Award), big.NewInt(q.Paid))
 	switch q.Status {
 	case client.Pending:
 		t.Pending++

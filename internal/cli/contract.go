@@ -19,7 +19,7 @@ func init() { register(groupUse, contractCommand) }
 func contractCommand() *cobra.Command {
 	cmd := parent("contract", "Write, try and publish templates; make, change and watch policies",
 		contractNewCommand(), contractLintCommand(), contractTryCommand(), contractSchemaCommand(),
-		contractPublishCommand(), contractCreateCommand(), contractShowCommand(), contractListCommand(), contractTemplatesCommand())
+		contractPublishCommand(), contractCreateCommand(), contractImportCommand(), contractShowCommand(), contractListCommand(), contractTemplatesCommand())
 	cmd.AddCommand(policyCommands()...)
 	return cmd
 }
@@ -57,7 +57,7 @@ func contractPublishCommand() *cobra.Command {
 
 func contractCreateCommand() *cobra.Command {
 	var one client.Policy
-	var from, every string
+	var from, every, metadata string
 	cmd := &cobra.Command{
 		Use:   "create TEMPLATE[@VERSION] {ID PARAMS | --from FILE}",
 		Short: "Make contracts from a published template",
@@ -75,6 +75,12 @@ func contractCreateCommand() *cobra.Command {
 	online(cmd, func(ctx context.Context, s session, args []string) (err error) {
 		if every != "" {
 			one.Watch = &client.Schedule{Every: every}
+		}
+		if metadata != "" {
+			one.Metadata, err = jsonArgument("--metadata", metadata)
+			if err != nil {
+				return err
+			}
 		}
 		var policies []client.Policy
 		if from != "" {
@@ -114,8 +120,10 @@ func contractCreateCommand() *cobra.Command {
 	// --public lets anyone check the contract's answers with no key, as a market's traders must. It is off since
 	// claims are private. Not measured; the nearest entry is journal/access.md.
 	cmd.Flags().BoolVar(&one.Public, "public", false, "let anyone read it and its questions")
+	cmd.Flags().StringVar(&one.Currency, "currency", "", "of its amounts, such as EUR")
+	cmd.Flags().StringVar(&metadata, "metadata", "", "a JSON object of your own, which comes back with each of its questions")
 	policyFlags(cmd, &one, &every)
-	for _, name := range []string{"asker", "appellant", "holder", "public"} {
+	for _, name := range []string{"asker", "appellant", "holder", "public", "currency", "metadata"} {
 		cmd.MarkFlagsMutuallyExclusive("from", name)
 	}
 	return cmd
@@ -150,7 +158,7 @@ func readPolicies(file string) (policies []client.Policy, err error) {
 	}
 	var rows []json.RawMessage
 	if err := json.Unmarshal(data, &rows); err != nil {
-		return nil, fmt.Errorf("%s is not a JSON array of policies: %w", file, err)
+		return nil, fmt.Errorf("%s is not a JSON array of policies: %w; for CSV, use `tallyhall contract import`", file, err)
 	}
 	policies = make([]client.Policy, len(rows))
 	for i, row := range rows {
@@ -178,6 +186,12 @@ func (s session) showContract(ctx context.Context, id string) error {
 		explain.Printf(s.out, "%s, made by %s from %s", c.ID, c.Owner, c.Template)
 		explain.Printf(s.out, "params    %s", c.Params)
 		explain.Printf(s.out, "state     %s", c.State)
+		if c.Currency != "" {
+			explain.Printf(s.out, "currency  %s", c.Currency)
+		}
+		if c.Metadata != nil {
+			explain.Printf(s.out, "metadata  %s", c.Metadata)
+		}
 		s.showLife(c)
 		s.showParties(c)
 		explain.Printf(s.out, "accepted  %d", c.Positions)

@@ -6,6 +6,8 @@ import (
 	"encoding/csv"
 	"errors"
 	"iter"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,7 +47,7 @@ contract that names you or is public, give --contract, or --owner, which may be 
 			return s.csv(questions)
 		}
 		return table(s.printer, questions, []string{"KEY", "CONTRACT", "STATUS", "OUTCOME", "AWARD", "PAID", "ASKED", "ID"}, func(q client.Question) []any {
-			return []any{q.Key, q.Contract, q.Status, cmp.Or(q.Outcome, "-"), q.Award, q.Paid, q.AskedAt, q.ID}
+			return []any{q.Key, q.Contract, q.Status, cmp.Or(q.Outcome, "-"), explain.Money(q.Award, q.Currency), explain.Money(q.Paid, q.Currency), q.AskedAt, q.ID}
 		})
 	})
 	filterFlags(cmd, &filter)
@@ -87,8 +89,14 @@ func (s session) totals(ctx context.Context, filter client.Filter) error {
 		explain.Printf(s.out, "questions  %d (%d pending, %d accepted, %d final, %d undetermined)", t.Count, t.Pending, t.Accepted, t.Final, t.Undetermined)
 		explain.Printf(s.out, "disputed   %d", t.Disputed)
 		explain.Printf(s.out, "parked     %d", t.Parked)
-		explain.Printf(s.out, "awarded    %d", t.Awarded)
-		explain.Printf(s.out, "paid       %d", t.Paid)
+		if len(t.Currencies) == 0 || t.Awarded.Sign() > 0 {
+			explain.Printf(s.out, "awarded    %d", t.Awarded)
+			explain.Printf(s.out, "paid       %d", t.Paid)
+		}
+		for _, currency := range slices.Sorted(maps.Keys(t.Currencies)) {
+			explain.Printf(s.out, "awarded    %d %s", t.Currencies[currency].Awarded, currency)
+			explain.Printf(s.out, "paid       %d %s", t.Currencies[currency].Paid, currency)
+		}
 		explain.Printf(s.out, "tokens     %d in, %d out", t.Tokens.Input, t.Tokens.Output)
 	})
 }

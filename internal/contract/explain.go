@@ -128,13 +128,17 @@ type Arg struct {
 // Args lists the template's arguments as it declares them.
 func (t *Template) Args() (args []Arg) {
 	for _, f := range t.args.fields {
-		arg := Arg{Name: f.name, Type: string(f.kind), About: f.about, Choices: slices.Clone(f.choices), Required: f.isRequired()}
-		if f.fallback != nil {
-			arg.Default = appendJSON(nil, f.fallback)
-		}
-		args = append(args, arg)
+		args = append(args, f.describe())
 	}
 	return args
+}
+
+func (s *shape) describe() Arg {
+	arg := Arg{Name: s.name, Type: string(s.kind), About: s.about, Choices: slices.Clone(s.choices), Required: s.isRequired()}
+	if s.fallback != nil {
+		arg.Default = appendJSON(nil, s.fallback)
+	}
+	return arg
 }
 
 // Combines reports whether a number in the answer may be made of sites' numbers that differ.

@@ -4,6 +4,8 @@ import (
 	"archive/zip"
 	_ "embed"
 	"io/fs"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -44,3 +46,6 @@ func findZone(name string) *time.Location {
 	}
 	return nil
 }
+
+// ZoneNames returns the name of every zone, in order.
+var ZoneNames = sync.OnceValue(func() []string { return slices.Sorted(maps.Keys(zones())) })

@@ -18,6 +18,8 @@ type Policy struct {
 	Public     bool            `json:"public,omitempty"`     // anyone may read it and its questions
 	Cover      Cover           `json:"cover,omitzero"`
 	Watch      *Schedule       `json:"watch,omitempty"`
+	Currency   string          `json:"currency,omitempty"` // these two are its [Label]
+	Metadata   json.RawMessage `json:"metadata,omitempty"`
 }
 
 // A Cover is the time in which an incident must begin for a policy to pay.

@@ -44,6 +44,9 @@ func appenderOf(t reflect.Type) appender {
 // compile is told which types t lies within, since one that holds itself would have no end.
 func compile(t reflect.Type, within []reflect.Type) appender {
 	switch reflect.New(t).Interface().(type) {
+	case *Binding:
+		fields := compile(reflect.TypeFor[unlabelled](), nil)
+		return func(to []byte, at unsafe.Pointer) []byte { return (*Binding)(at).Label.extend(fields(to, at), len(to)) }
 	case *Encoded:
 		return func(to []byte, at unsafe.Pointer) []byte { return append(to, *(*Encoded)(at)...) }
 	case cbor.Marshaler:

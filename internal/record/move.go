@@ -32,7 +32,7 @@ type Edition struct {
 	From, Until int64
 }
 
-// A Change is the body of a request to do the same to many policies, all or none. Exactly one of the last four is set.
+// A Change is the body of a request to change many policies, all or none. Exactly one of the last five is set.
 type Change struct {
 	Contracts []string `json:"contracts"`
 	// Filter is checked for each of them, so whoever signs need not trust the node that listed them.
@@ -42,6 +42,7 @@ type Change struct {
 	Amend  json.RawMessage `json:"amend,omitempty"`
 	Renew  json.RawMessage `json:"renew,omitempty"`
 	Cancel json.RawMessage `json:"cancel,omitempty"`
+	Rows   []Policy        `json:"rows,omitempty"` // each policy as it should now be, in place of Contracts
 }
 
 // A Filter picks those of an application's policies that meet all of its conditions.

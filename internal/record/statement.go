@@ -87,6 +87,7 @@ type Binding struct {
 	// policy was made, and whoever is handed a proof should be able to see that.
 	Version           int   // of the policy's terms, from 1
 	MadeAt, CoverFrom int64 // in Unix milliseconds
+	Label             Label `cbor:"-" json:",omitempty"` // label.go encodes it
 }
 
 // TemplateDigest identifies a template by its source.

@@ -81,7 +81,7 @@ func TestOneTrueSentenceSaysWhy(t *testing.T) {
 			Proposal: &client.Proposal{Answer: []byte(story.answer), Ranges: []byte(story.ranges), Award: ruling.Award, Note: ruling.Note},
 			Evidence: []client.Evidence{{URL: "https://a.example/1"}, {URL: "https://a.example/2"}, {URL: "https://b.example/1"}},
 		}}}
-		if got := Summary(r, c, story.edition, nil).Why; got != story.want {
+		if got := Summary(r, c, story.edition, nil, "").Why; got != story.want {
 			t.Errorf("got  %s\nwant %s", got, story.want)
 		}
 	}

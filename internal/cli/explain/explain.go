@@ -41,7 +41,7 @@ func Status(q *client.Question) string {
 	case client.Accepted:
 		add("position %d, award %d, %s", q.Position, q.Award, q.Answer)
 	case client.Final:
-		add("position %d, award %d, paid %d, %s", q.Position, q.Award, q.Paid, q.Answer)
+		add("position %d, award %d, paid %s, %s", q.Position, q.Award, Money(q.Paid, q.Currency), q.Answer)
 	}
 	if q.Reason != "" {
 		add("%s", q.Reason)
@@ -280,3 +280,8 @@ func (t teller) at(m client.Moment, format string, args ...any) {
 }
 
 func (t teller) note(format string, args ...any) { t.at(client.Moment{}, format, args...) }
+
+// Money writes an amount, and its currency if it has one.
+func Money(amount any, currency string) string {
+	return strings.TrimSpace(fmt.Sprintf("%d %s", amount, currency))
+}

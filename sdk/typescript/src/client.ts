@@ -189,18 +189,23 @@ export class Tallyhall extends Office {
   async totals(filter: api.TotalsFilter = {}, options?: CallOptions): Promise<Omit<api.Totals, "next">> {
     const sum: Record<string, number> = {};
     const tokens = { input: 0, output: 0 };
-    for await (const { next: _next, tokens: spent, ...some } of this.#session.pages<api.Totals>(
+    const currencies: NonNullable<api.Totals["currencies"]> = {};
+    for await (const { next: _next, tokens: spent, currencies: apart = {}, ...some } of this.#session.pages<api.Totals>(
       "/v1/questions/totals",
       filter,
       options,
     )) {
       for (const [name, n] of Object.entries(some)) sum[name] = (sum[name] ?? 0) + n;
+      for (const [code, { awarded, paid }] of Object.entries(apart)) {
+        const before = currencies[code] ?? { awarded: 0, paid: 0 };
+        currencies[code] = { awarded: before.awarded + awarded, paid: before.paid + paid };
+      }
       tokens.input += spent.input;
       tokens.output += spent.output;
     }
-    if (!Object.values(sum).every(Number.isSafeInteger))
+    if (![sum, ...Object.values(currencies)].flatMap(Object.values).every(Number.isSafeInteger))
       throw new RangeError("the totals are too large for a number to hold exactly; narrow the filter");
-    return { ...sum, tokens } as Omit<api.Totals, "next">;
+    return { ...sum, tokens, ...(Object.keys(currencies).length > 0 && { currencies }) } as Omit<api.Totals, "next">;
   }
 
   async #ask(row: Row, salt: string | undefined, options?: CallOptions): Promise<Acknowledged> {

@@ -1203,11 +1203,15 @@ export interface components {
         };
         ChangeCheck: {
             changed: string[];
+            /** @description With rows: the ids that none of your policies has. */
+            missing?: string[] | null;
             /** @description Pass it as cursor for the next page. */
             next?: string;
             /** @description Their move waits for the claimant's consent. */
             proposed: string[];
             refused: components["schemas"]["RefusedChange"][];
+            /** @description With rows: those that are renewed. Changed then has those that are amended. */
+            renewed?: string[] | null;
             /**
              * Format: int64
              * @description How many are so already.
@@ -1233,6 +1237,7 @@ export interface components {
              * @description With a waiting period: when the first one ends, and incidents begin to be covered.
              */
             covers_from?: string;
+            currency?: string;
             /** @description The oldest accepted outcomes that have yet to end, at most 100. */
             docket: string[] | null;
             /** @description Oldest first. Absent if it has never moved. */
@@ -1243,6 +1248,7 @@ export interface components {
             lapses?: components["schemas"]["Span"][] | null;
             /** Format: date-time */
             made_at: string;
+            metadata?: unknown;
             /** @description Why its questions end undetermined, until it is moved. Its cover goes on. */
             needs_move?: string;
             /**
@@ -1311,9 +1317,13 @@ export interface components {
             /** @description Other applications that may ask and appeal. */
             askers?: string[] | null;
             cover?: components["schemas"]["Cover"];
+            /** @description Of its amounts, such as EUR. Totals keep currencies apart. It never changes. */
+            currency?: string | null;
             /** @description A public key, which may read, ask and appeal without being enrolled. */
             holder?: string | null;
             id: string;
+            /** @description A JSON object of up to 1 KiB, which comes back with each of its questions. It never changes, and goes on the log, so it should hold nothing personal. */
+            metadata?: unknown;
             params: unknown;
             /** @description Anyone may read it and its questions. */
             public?: boolean | null;
@@ -1536,6 +1546,8 @@ export interface components {
              * @description When the policy's cover began. The payer may have signed a start before it was made.
              */
             cover_from?: string;
+            /** @description The policy's, in which award and paid are. */
+            currency?: string;
             /** @description The answer is under appeal. */
             disputed: boolean;
             /** Format: date-time */
@@ -1573,6 +1585,8 @@ export interface components {
             parked?: components["schemas"]["Parked"];
             /** Format: date-time */
             policy_made_at?: string;
+            /** @description As the policy was made with it. */
+            policy_metadata?: unknown;
             /**
              * Format: int64
              * @description The revision of the policy that those parameters are from.
@@ -1911,9 +1925,13 @@ export interface components {
             /** @description Other applications that may ask and appeal. */
             askers?: string[] | null;
             cover?: components["schemas"]["Cover"];
+            /** @description Of its amounts, such as EUR. Totals keep currencies apart. It never changes. */
+            currency?: string | null;
             /** @description A public key, which may read, ask and appeal without being enrolled. */
             holder?: string | null;
             id: string;
+            /** @description A JSON object of up to 1 KiB, which comes back with each of its questions. It never changes, and goes on the log, so it should hold nothing personal. */
+            metadata?: unknown;
             params: unknown;
             /** @description Anyone may read it and its questions. */
             public?: boolean | null;
@@ -1927,6 +1945,8 @@ export interface components {
             filter: components["schemas"]["PolicyFilter"];
             move?: components["schemas"]["Move"];
             renew?: components["schemas"]["Renewal"];
+            /** @description Up to 1,000. Each policy as it should now be, with only a template in the filter. A row whose cover begins at or after the policy's end renews it, and any other amends it. What a row leaves out stays as it is. */
+            rows?: components["schemas"]["Policy"][] | null;
         };
         PolicyCheck: {
             /** @description Empty if all of them would be made. */
@@ -2034,6 +2054,8 @@ export interface components {
              * @description When the policy's cover began. The payer may have signed a start before it was made.
              */
             cover_from?: string;
+            /** @description The policy's, in which award and paid are. */
+            currency?: string;
             /** @description The answer is under appeal. */
             disputed: boolean;
             /** Format: date-time */
@@ -2071,6 +2093,8 @@ export interface components {
             parked?: components["schemas"]["Parked"];
             /** Format: date-time */
             policy_made_at?: string;
+            /** @description As the policy was made with it. */
+            policy_metadata?: unknown;
             /**
              * Format: int64
              * @description The revision of the policy that those parameters are from.
@@ -2524,6 +2548,10 @@ export interface components {
             /** @description One sentence: where it stands, a colon, and the reason. Its wording may change. */
             why: string;
         };
+        Sums: {
+            awarded: number;
+            paid: number;
+        };
         Sweep: {
             /**
              * Format: int64
@@ -2615,16 +2643,21 @@ export interface components {
         Totals: {
             /** Format: int64 */
             accepted: number;
-            /** @description The sum of the awards, accepted and final. */
+            /** @description The sum of the awards, accepted and final, on policies that have no currency. */
             awarded: number;
             /** Format: int64 */
             count: number;
+            /** @description The sums on policies that have a currency, by its code. */
+            currencies?: {
+                [key: string]: components["schemas"]["Sums"];
+            };
             /** Format: int64 */
             disputed: number;
             /** Format: int64 */
             final: number;
             /** @description Present if there were too many to count at once. Pass it as cursor, and add what comes back. */
             next?: string;
+            /** @description On policies that have no currency. */
             paid: number;
             /** Format: int64 */
             parked: number;

@@ -3,7 +3,14 @@ import { hex } from "@scure/base";
 import { parseSealed } from "./numbers.js";
 import type { Outcome, Reported, Undetermined } from "./types.js";
 
-export type Binding = [template: string, terms: Uint8Array, version: number, madeAt: number, coverFrom: number];
+export type Binding = [
+  template: string,
+  terms: Uint8Array,
+  version: number,
+  madeAt: number,
+  coverFrom: number,
+  label?: string,
+];
 export type Bytes = Uint8Array | null;
 
 export type SealedResult = [
@@ -67,12 +74,14 @@ export function entered(
   reading: Reading,
   reported: Reported,
 ): Reported {
-  const [id, request, contract, , , position, answer, award, , , , asked, [template], owner, askedAt, , ranges, note] =
+  const [id, request, contract, , , position, answer, award, , , , asked, bound, owner, askedAt, , ranges, note] =
     state;
+  const [template] = bound;
   const [app, key, args, metadata, links, text] = asked;
   const window = (opening: Opening) => ({ ...dated(deadline(opening, reading)), appeals_left: opening[2] });
   const latest = Math.max(deadline(payer, reading), deadline(claimant, reading));
   const optional = {
+    ...labelOf(bound, parsed),
     links,
     metadata: parseSealed(metadata),
     statement_hash: text && hex.encode(text),
@@ -98,6 +107,13 @@ export function entered(
     windows,
     ...dated(latest),
   };
+}
+
+/** A policy's label is its currency, and then its metadata. Either may be absent. */
+export function labelOf([, , , , , label = ""]: Binding, parse: typeof parsed) {
+  const [currency = ""] = label.split("{", 1);
+  const metadata = parse(new TextEncoder().encode(label.slice(currency.length)));
+  return { ...(currency ? { currency } : {}), ...(metadata ? { policy_metadata: metadata } : {}) };
 }
 
 /** When a window is expected to close, in Unix milliseconds, or 0 if it is not open. */

@@ -67,6 +67,8 @@ type Asked =
   | "key"
   | "args"
   | "metadata"
+  | "currency"
+  | "policy_metadata"
   | "links"
   | "statement_hash"
   | "request";

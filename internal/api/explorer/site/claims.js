@@ -1,7 +1,7 @@
 // The list of claims, which the API calls questions.
 import { el, set } from "./dom.js";
 import { call, lazily, query as queryOf, session, untilLeft } from "./api.js";
-import { amended, button, claimLink, clock, count, empty, faint, figures, heading, input, link, masthead, moment, number, pager, policyLink, select, table, tabs } from "./parts.js";
+import { amended, button, claimLink, clock, count, empty, faint, figures, heading, input, link, masthead, moment, number, pager, policyLink, select, sums, table, tabs } from "./parts.js";
 import { amount, finding, standingBadge } from "./standing.js";
 
 const pageSize = 25;
@@ -54,10 +54,12 @@ export async function fill(path, filter, cursor, limit = pageSize) {
 }
 
 async function addUp(filter, request) {
-  const sum = { at: Date.now() };
+  const sum = { at: Date.now(), currencies: {} };
+  const add = (to, some) => { for (const [name, n] of Object.entries(some)) to[name] = (to[name] ?? 0n) + BigInt(n); };
   for (let calls = 0; calls === 0 || sum.next && calls < mostCalls; calls++) {
-    const { next, tokens, ...some } = await call("questions/totals?" + queryOf({ ...filter, cursor: sum.next }), request);
-    for (const [name, n] of Object.entries(some)) sum[name] = (sum[name] ?? 0n) + BigInt(n);
+    const { next, tokens, currencies = {}, ...some } = await call("questions/totals?" + queryOf({ ...filter, cursor: sum.next }), request);
+    add(sum, some);
+    for (const [code, amounts] of Object.entries(currencies)) add(sum.currencies[code] ??= {}, amounts);
     sum.next = next;
   }
   return sum;
@@ -100,11 +102,13 @@ export async function claims(_, query) {
   ] };
 }
 
+export const paidIn = t => t ? sums(t, "paid").join(" · ") + (t.next ? "+" : "") : "…";
+
 function totalFigures(t) {
   const show = n => t ? number(n(t)) + (t.next ? "+" : "") : "…";
   return figures(
     ["Claims", show(t => t.count), t ? `${number(t.final)} final${countedAt(t)}` : "counting"],
-    ["Paid", show(t => t.paid), t ? "on final claims" : "counting"],
+    ["Paid", paidIn(t), t ? "on final claims" : "counting"],
     ["Open", show(t => t.pending + t.accepted), t ? `${number(t.disputed)} under appeal, ${number(t.parked)} parked` : "counting"],
     ["No answer", show(t => t.undetermined), "for a person to decide"]);
 }

@@ -3,6 +3,14 @@ import { el, set } from "./dom.js";
 import { now, part } from "./api.js";
 
 export const number = n => n.toLocaleString("en");
+export const money = (n, currency) => currency ? `${number(n)}\u00a0${currency}` : number(n);
+
+// sums lists what totals have paid, or awarded, in each currency.
+export function sums(t, name) {
+  const apart = Object.keys(t.currencies).sort().map(code => money(t.currencies[code][name], code));
+  return [...t[name] > 0 || !apart.length ? [number(t[name])] : [], ...apart];
+}
+
 export const count = (n, one, many = one + "s") => `${number(n)} ${n === 1 ? one : many}`;
 export const tokens = t => t && `${number(t.input)} in, ${number(t.output)} out`;
 export const words = name => name.replaceAll("_", " ");

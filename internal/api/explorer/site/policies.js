@@ -1,7 +1,7 @@
 // Policies, which the API calls contracts, and their watches.
 import { el } from "./dom.js";
 import { call, part, query as queryOf, session, template, untilLeft } from "./api.js";
-import { countedAt, fill, ownApp, totals, viewFilter, viewTabs } from "./claims.js";
+import { countedAt, fill, ownApp, paidIn, totals, viewFilter, viewTabs } from "./claims.js";
 import { booked, history, inForce, lastMoment, period, proposal, start } from "./cover.js";
 import { badge, button, card, claimLink, count, date, day, empty, faint, fields, figures, gist, heading, input, link, masthead, moment, notice, number, pager, party, policyLink, select, table, tabs } from "./parts.js";
 import { amount, finding, standingBadge } from "./standing.js";
@@ -54,7 +54,7 @@ export async function policy(id, query) {
       el("div", booked(revisions).map(text => notice("calm", text))),
       el("div", c.lapses?.map(gap => notice("warn", `There is no cover from ${period(gap, moment)}.`))),
       figures(
-        ["Paid", show(t => t.paid), "in all its periods"], ["Claims", show(t => t.count), `${show(t => t.pending + t.accepted)} open${countedAt(sum)}`],
+        ["Paid", paidIn(sum), "in all its periods"], ["Claims", show(t => t.count), `${show(t => t.pending + t.accepted)} open${countedAt(sum)}`],
         ["Cover from", start(c.covers_from ?? c.cover.from), c.cover.waiting && `after waiting ${tidy(c.cover.waiting)} from ${start(c.cover.from)}`],
         ["Cover until", end ? day(end) : "No end", `${end ? `through ${date(end)}; ` : ""}version ${inForce(revisions).version}`]),
       card("Claims", viewTabs(route, query),
@@ -62,7 +62,7 @@ export async function policy(id, query) {
           [claimLink(q), standingBadge(q), amount(q), finding(q), faint(moment(q.asked_at))])) : empty("There are none.")),
         pager(route, query, next)),
       el("div.columns.even",
-        el("div", card("Terms now", fields(c.params)), card("Where it stands", fields(stateOf(c))), card("Parties", parties(c))),
+        el("div", card("Terms now", fields({ currency: c.currency, ...c.params })), c.metadata && card("Metadata", fields(c.metadata)), card("Where it stands", fields(stateOf(c))), card("Parties", parties(c))),
         el("div", card("Watch", c.watch ? watchFields(c.watch) : empty("It is not watched, so it pays only when someone asks.")),
           card("History", history(revisions, c.editions)))),
     ];

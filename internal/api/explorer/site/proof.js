@@ -20,7 +20,7 @@ async function theVerifier() {
 const verifyCommand = file => el("code.command", `tallyhall verify ${file} --network ${trusted.network} --public-key ${trusted.public_key}`);
 
 // All that a page shows of a result. Amounts are compared as text, since the SDK's are big integers.
-const shown = ["id", "key", "contract", "owner", "template", "app", "status", "outcome", "args", "metadata", "links", "answer", "tokens"];
+const shown = ["id", "key", "contract", "owner", "template", "app", "status", "outcome", "args", "metadata", "currency", "policy_metadata", "links", "answer", "tokens"];
 const numbers = ["award", "paid", "position", "policy_version"], times = ["asked_at", "ended_at"];
 const json = v => JSON.stringify(v ?? null, (_, n) => typeof n === "bigint" ? Number(n) : n);
 

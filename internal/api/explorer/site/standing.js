@@ -1,7 +1,7 @@
 // Where a claim stands, in the words and colours that every page uses.
 import { el } from "./dom.js";
 import { session } from "./api.js";
-import { badge, faint, gist, number } from "./parts.js";
+import { badge, faint, gist, money } from "./parts.js";
 
 export function standing(q) {
   const is = (label, tone) => ({ label, tone }), unsettled = q.answer?.inconclusive;
@@ -20,7 +20,7 @@ export const sideOf = q => q.owner === session.app ? "payer" : "claimant";
 export const standingBadge = q => badge(standing(q).label, standing(q).tone);
 
 // amount is what was paid, or faintly what has been awarded so far. An unresolved claim has none, not even 0.
-export const amount = q => q.paid > 0 ? el("b", number(q.paid)) : !q.answer || q.answer.inconclusive || q.outcome === "unresolved" ? "" : faint(number(q.status === "final" ? 0 : q.award));
+export const amount = q => q.paid > 0 ? el("b", money(q.paid, q.currency)) : !q.answer || q.answer.inconclusive || q.outcome === "unresolved" ? "" : faint(money(q.status === "final" ? 0 : q.award, q.currency));
 
 export function finding(q) {
   const trouble = q.reason ?? q.parked?.detail;

@@ -224,7 +224,11 @@ class Tallyhall(Policies, Office):
         """Counts the questions that a filter picks, and adds up what they paid."""
         total: Counter[str] = Counter()
         tokens: Counter[str] = Counter()
+        currencies: dict[str, Counter[str]] = {}
         for page in self._session.pages("/v1/questions/totals", filters):
             total.update({name: n for name, n in page.items() if isinstance(n, int)})
             tokens.update(page["tokens"])
-        return cast(api.Totals, {**total, "tokens": dict(tokens)})
+            for code, sums in page.get("currencies", {}).items():
+                currencies.setdefault(code, Counter()).update(sums)
+        apart = {"currencies": {code: dict(sums) for code, sums in currencies.items()}} if currencies else {}
+        return cast(api.Totals, {**total, "tokens": dict(tokens), **apart})

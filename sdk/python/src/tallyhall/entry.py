@@ -24,6 +24,7 @@ def entered(entry: list[Any], reading: list[int], reported: api.Question) -> api
     optional |= {"appeals_heard": heard, "overturns": overturns}
     if metadata:
         question["metadata"] = json.loads(metadata)
+    question |= label_of(bound)
     if answer:
         deadlines = [_deadline(opening, reading) for opening in openings]
         payer, claimant = (
@@ -43,6 +44,12 @@ def as_reported(result: Ended) -> api.Question:
         if name not in left_out and value not in (None, "", 0, []):
             question[name] = _written(round(1000 * value.timestamp())) if isinstance(value, datetime) else value
     return cast(api.Question, question)
+
+
+def label_of(bound: list[Any]) -> dict[str, Any]:
+    """A binding may end with its policy's label: the currency, and then the metadata. Either may be absent."""
+    currency, brace, rest = "".join(bound[5:]).partition("{")
+    return ({"currency": currency} if currency else {}) | ({"policy_metadata": json.loads(brace + rest)} if brace else {})
 
 
 def _deadline(opening: list[int], reading: list[int]) -> int:

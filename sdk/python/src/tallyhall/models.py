@@ -65,6 +65,9 @@ class Sealed:
     policy_version: int
     policy_made_at: datetime
     cover_from: datetime
+    currency: str = ""
+    """The policy's, if it has one."""
+    policy_metadata: dict[str, Any] | None = None
     app: str
     key: str
     args: dict[str, Any]

@@ -383,6 +383,11 @@ class Summary(TypedDict):
     why: str
 
 
+class Sums(TypedDict):
+    awarded: int
+    paid: int
+
+
 class Sweep(TypedDict):
     asked: int
     contract: str
@@ -432,6 +437,7 @@ class Totals(TypedDict):
     accepted: int
     awarded: int
     count: int
+    currencies: NotRequired[dict[str, Sums]]
     disputed: int
     final: int
     next: NotRequired[str]
@@ -543,12 +549,14 @@ class Contract(TypedDict):
     cover: Cover
     cover_left: NotRequired[int]
     covers_from: NotRequired[str]
+    currency: NotRequired[str]
     docket: list[str] | None
     editions: NotRequired[list[Edition] | None]
     holder: NotRequired[str]
     id: str
     lapses: NotRequired[list[Span] | None]
     made_at: str
+    metadata: NotRequired[Any]
     needs_move: NotRequired[str]
     owed: NotRequired[int]
     owner: str
@@ -573,8 +581,10 @@ class CreateOneInputBody(TypedDict):
     appellants: NotRequired[list[str] | None]
     askers: NotRequired[list[str] | None]
     cover: NotRequired[Cover]
+    currency: NotRequired[str | None]
     holder: NotRequired[str | None]
     id: str
+    metadata: NotRequired[Any]
     params: Any
     public: NotRequired[bool | None]
     template: str
@@ -639,8 +649,10 @@ class Policy(TypedDict):
     appellants: NotRequired[list[str] | None]
     askers: NotRequired[list[str] | None]
     cover: NotRequired[Cover]
+    currency: NotRequired[str | None]
     holder: NotRequired[str | None]
     id: str
+    metadata: NotRequired[Any]
     params: Any
     public: NotRequired[bool | None]
     watch: NotRequired[Schedule]
@@ -653,6 +665,7 @@ class PolicyChange(TypedDict):
     filter: PolicyFilter
     move: NotRequired[Move]
     renew: NotRequired[Renewal]
+    rows: NotRequired[list[Policy] | None]
 
 
 class Problem(TypedDict):
@@ -681,6 +694,7 @@ class Question(TypedDict):
     cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move", "beginning_in_doubt", "refuted"]]
     contract: str
     cover_from: NotRequired[str]
+    currency: NotRequired[str]
     disputed: bool
     ended_at: NotRequired[str]
     id: str
@@ -695,6 +709,7 @@ class Question(TypedDict):
     paid: int
     parked: NotRequired[Parked]
     policy_made_at: NotRequired[str]
+    policy_metadata: NotRequired[Any]
     policy_version: NotRequired[int]
     position: NotRequired[int]
     proof: NotRequired[Proof]
@@ -816,9 +831,11 @@ class BatchReply(TypedDict):
 
 class ChangeCheck(TypedDict):
     changed: list[str]
+    missing: NotRequired[list[str] | None]
     next: NotRequired[str]
     proposed: list[str]
     refused: list[RefusedChange]
+    renewed: NotRequired[list[str] | None]
     unchanged: int
 
 
@@ -863,6 +880,7 @@ class Glance(TypedDict):
     cause: NotRequired[Literal["disagreement", "contract_failed", "fault", "needs_move", "beginning_in_doubt", "refuted"]]
     contract: str
     cover_from: NotRequired[str]
+    currency: NotRequired[str]
     disputed: bool
     ended_at: NotRequired[str]
     id: str
@@ -877,6 +895,7 @@ class Glance(TypedDict):
     paid: int
     parked: NotRequired[Parked]
     policy_made_at: NotRequired[str]
+    policy_metadata: NotRequired[Any]
     policy_version: NotRequired[int]
     position: NotRequired[int]
     proof: NotRequired[Proof]
