@@ -57,6 +57,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 |---|---|
 | [cheaper-log](cheaper-log.md) | Check votes in groups, stripe a block over its proposer's peers, and write it once. |
 | [short-blocks](short-blocks.md) | Wait only for the quicker validators, send votes by way of the proposer, and cross between regions once. |
+| [fixed-cost](fixed-cost.md) | Stop polling every member for reads, count most votes past the queue, and use several tellers. |
 | [ordering](ordering.md) | Take entries straight to the next proposers instead of flooding them. Keep CometBFT's consensus, and replace the rest of its node. |
 | [stock-or-ours](stock-or-ours.md) | A stock CometBFT node won the trial at 400 validators, replaced ours, and was removed again. |
 | [recovery](recovery.md) | A mark beside the keys keeps old disks from reviving the log. Operators restart it together, from one disk if need be. |
@@ -68,6 +69,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [closing-the-log](closing-the-log.md) | Halt consensus between two steps, and only then stop it. CometBFT's own way could hang for ever. |
 | [seals](seals.md) | Every node combines every seal, so there is no single combiner to wait for or to trust. |
 | [seals-beside-the-log](seals-beside-the-log.md) | Flood each seal as soon as it is combined. Seats read on it at once, but a proof waits until two thirds hold its block. |
+| [drawn-before-dated](drawn-before-dated.md) | A question is taken and drawn with the block that carries it, and dated by the next. One whose hearing could turn on the date waits for it. |
 | [founding](founding.md) | Operators generate the seal's key together, through a shared folder. |
 | [membership](membership.md) | What the hall and the node do when an epoch begins. Open ballots keep their bars, and the new set signs what is unsealed. A tenth of 100 were replaced at the peak, with a clean history. |
 | [resharing](resharing.md) | A change reshares the key in the founding's rounds. Pieces are encrypted to old shares, so destroying one destroys it. |
@@ -121,6 +123,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [What the fixes of rules 4 cost](cost-of-rules-4.md) | 0.2 s of the p99 wait, and 9% of the CPU |
 | [slow-machines](slow-machines.md) | A late validator is drawn last at once, but keeps its seats. The budget was right: the machines were full. |
 | [closing-the-loop](closing-the-loop.md) | A slow block gathers more bytes, and no rig on one machine could show that. Two now do, and the lab reports the loop's gain. |
+| [spreading-ahead](spreading-ahead.md) | The next proposer streams entries before its block is made. It waits for responses only while the hall is light, and one that has stopped is soon passed over. |
 | [a-door-for-the-log](a-door-for-the-log.md) | Nodes refuse a share of new questions while steps are both long and full, and so a surge ends more of them. |
 | [a-budget-of-seats](a-budget-of-seats.md) | Seats are called from a budget that follows the validators' stated speed. It replaced the rules for strain. |
 | [short-of-processors](short-of-processors.md) | At 400 real validators the second design does not hold the peak. Waiting for stragglers, and having fewer hearings under way, only delayed the fall. |

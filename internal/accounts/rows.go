@@ -61,6 +61,9 @@ func (b *Books) planRow(v *visit, ch *change, i int) *edit {
 	v.work += policyWork + time.Duration(contract.Weight(c.Params(len(c.History)-1))+contract.Weight(row.Params))*byteWork
 	one := &change{Change: record.Change{Filter: ch.Filter}}
 	refused := cmp.Or(c.differsForGood(row, ch.Filter.Template), one.bringTo(row, c, b.Template(c.Template), b.Now.Unix))
+	if one.body != nil && c.IsCancelled() {
+		refused = cmp.Or(refused, refusal(Conflict, "id", "it has been cancelled; leave its row out, or renew it by its id"))
+	}
 	if refused == nil && one.body != nil {
 		e := b.planChange(v, one, c)
 		e.renews = one.kind == record.Renew

@@ -80,16 +80,20 @@ func changesEntry(n kernel.Notice) bool { return n.Kind != kernel.Parked }
 func (r *Register) Turn(h *hall.Hall, batches []record.Verified, effects *hall.Effects) *Page {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for _, notice := range effects.Notices {
-		if changesEntry(notice) {
-			r.put(h, notice.Question)
+	noticed := func(i int) *certificate.Question { return effects.Notices[i].Question }
+	h.Show(len(effects.Notices), noticed, func(i int, q *certificate.Question) {
+		if changesEntry(effects.Notices[i]) {
+			r.put(h, q)
 		}
-	}
+	})
 	for _, q := range effects.Ended {
 		r.ring.remove(q.ID)
 	}
 	page := &Page{Height: effects.Now.Height, reading: record.Encode(record.Statement{Reading: new(view.Reading(h))})}
 	leaves := []record.Digest{readingLeaf: seal.Leaf(page.reading)}
+	for _, id := range effects.Dated {
+		r.enter(h, id)
+	}
 	for i := range effects.Replies {
 		switch reply := &effects.Replies[i]; {
 		case reply.Spent != nil:
@@ -160,7 +164,9 @@ func (r *Register) enter(h *hall.Hall, id record.QuestionID) (open bool) {
 	if q == nil || q.Limits.Check {
 		return false
 	}
-	r.put(h, q)
+	if !h.IsUndated(id) {
+		r.put(h, q)
+	}
 	return true
 }
 
