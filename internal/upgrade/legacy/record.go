@@ -26,7 +26,7 @@ type question struct {
 	Sure                   bool
 	Since                  stream.Moment
 	Windows                [2]stream.Moment
-	Bound                  record.Binding
+	Bound                  binding
 	Paid                   int64
 	Note                   string
 	Cause                  uint8
@@ -147,7 +147,7 @@ func (q *question) plain() (*stream.Question, error) {
 		ID: q.ID, Request: q.Request, Contract: q.Contract, Owner: q.Owner, Version: q.Version, Submission: q.Submission, Limits: q.Limits,
 		Earlier: q.Earlier, Joint: q.Joint, Begun: q.Begun, Status: statuses[q.Status], Position: q.Position, Tokens: q.Tokens,
 		Standing: q.Standing, Sure: q.Sure, Since: q.Since, Windows: q.Windows, Asked: q.Asked, Accepted: q.Accepted, Ended: q.Ended,
-		Bound: q.Bound, Paid: q.Paid, Note: q.Note, Cause: causes[q.Cause], Reason: q.Reason,
+		Bound: q.Bound.carried(), Paid: q.Paid, Note: q.Note, Cause: causes[q.Cause], Reason: q.Reason,
 	}
 	for _, r := range q.Rounds {
 		h, err := r.Hearing.plain(r.Count)
@@ -223,4 +223,17 @@ func unpackSeats(packed []byte, saltBytes uint64) (seats []stream.Seat, _ error)
 		return nil, errSeats
 	}
 	return seats, nil
+}
+
+// A binding is a [record.Binding] from before policies had labels.
+type binding struct {
+	_                 struct{} `cbor:",toarray"`
+	Template          string
+	Terms             record.Digest
+	Version           int
+	MadeAt, CoverFrom int64
+}
+
+func (b binding) carried() record.Binding {
+	return record.Binding{Template: b.Template, Terms: b.Terms, Version: b.Version, MadeAt: b.MadeAt, CoverFrom: b.CoverFrom}
 }

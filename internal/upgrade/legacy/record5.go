@@ -39,7 +39,7 @@ type question5 struct {
 	Sure                   bool
 	Since                  stream.Moment
 	Windows                [2]stream.Moment
-	Bound                  record.Binding
+	Bound                  binding
 	Basis                  kept
 	Paid                   int64
 	Note                   string
@@ -166,7 +166,7 @@ func (q *question5) plain() (_ *stream.Question, failure error) {
 		Limits: stream.Limits{Window: l.Window, Appeals: l.Appeals, Patience: l.Patience, MaxAge: l.MaxAge, Thrifty: l.Thrifty, Sure: l.Sure, Check: l.Check},
 		Hold:   l.Hold, Status: statuses[q.Status], Position: q.Position, Earlier: q.Earlier, Joint: q.Joint, Begun: q.Begun, Tokens: q.Tokens,
 		Asked: q.Asked, Accepted: q.Accepted, Reheard: q.Reheard, Ended: q.Ended, Standing: q.Standing, Sure: q.Sure, Since: q.Since, Windows: q.Windows,
-		Bound: q.Bound, Paid: q.Paid, Note: q.Note, Cause: causes[q.Cause], Reason: q.Reason, Rules: q.Rules,
+		Bound: q.Bound.carried(), Paid: q.Paid, Note: q.Note, Cause: causes[q.Cause], Reason: q.Reason, Rules: q.Rules,
 	}
 	round := func(r *round5) stream.Round {
 		plain, err := r.plain()
