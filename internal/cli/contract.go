@@ -18,7 +18,7 @@ func init() { register(groupUse, contractCommand) }
 
 func contractCommand() *cobra.Command {
 	cmd := parent("contract", "Write, try and publish templates; make, change and watch policies",
-		contractNewCommand(), contractLintCommand(), contractTryCommand(), contractSchemaCommand(),
+		contractNewCommand(), contractLintCommand(), contractTryCommand(), contractBacktestCommand(), contractSchemaCommand(),
 		contractPublishCommand(), contractCreateCommand(), contractImportCommand(), contractShowCommand(), contractListCommand(), contractTemplatesCommand())
 	cmd.AddCommand(policyCommands()...)
 	return cmd

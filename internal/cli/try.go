@@ -15,6 +15,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/cli/explain"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/judge/desk"
 	"github.com/tallyhall/tallyhall/internal/lab/saved"
 	"github.com/tallyhall/tallyhall/internal/lab/trial"
 	"github.com/tallyhall/tallyhall/internal/web"
@@ -27,13 +28,14 @@ const (
 )
 
 type tryFlags struct {
-	cases, pages, models string
-	stubs                int
-	least                float64
-	fetch, verbose       bool
-	price                trial.Price
-	plan                 trial.Plan
-	every                string
+	pageFlags
+	cases, models string
+	stubs         int
+	least         float64
+	verbose       bool
+	price         trial.Price
+	plan          trial.Plan
+	every         string
 }
 
 func contractTryCommand() *cobra.Command {
@@ -60,10 +62,7 @@ It exits 0 if every case ends as expected, and 1 if not.`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&f.cases, "cases", "", "the cases to try (default cases/FILE, beside FILE)")
-	flags.StringVar(&f.pages, "pages", "", "the saved pages, as HOST/PATH.html (default pages, beside FILE)")
-	// --fetch saves you gathering pages by hand, so give it for a new case. It is off so that a trial is repeatable, and
-	// calls no site. Not measured; the nearest entry is journal/authors.md.
-	flags.BoolVar(&f.fetch, "fetch", false, "fetch pages that are not saved yet, and save them")
+	f.add(cmd)
 	// --models shows how real models read your template, so give it before you publish one. It is off since they
 	// need keys and cost money. Not measured; see journal/authors.md.
 	flags.StringVar(&f.models, "models", "", "a YAML list of real models, to use in place of the stubs")
@@ -138,17 +137,35 @@ func (f *tryFlags) prepare(cmd *cobra.Command, file string) (t trial.Trial, err 
 	if err != nil {
 		return t, misused(cmd, err)
 	}
-	dir := cmp.Or(f.pages, filepath.Join(filepath.Dir(file), pagesDir))
-	t.Web = saved.Pages{os.DirFS(dir)}
-	if f.fetch {
-		fetcher, err := web.New(web.Config{Proxy: cmp.Or(os.Getenv("HTTPS_PROXY"), os.Getenv("https_proxy"))})
-		if err != nil {
-			return t, err
-		}
-		context.AfterFunc(cmd.Context(), fetcher.Close)
-		t.Web = saved.Keeper{Dir: dir, Web: fetcher}
+	t.Web, err = f.web(cmd.Context(), file)
+	return t, err
+}
+
+// pageFlags say where a command with no network gets its pages.
+type pageFlags struct {
+	pages string
+	fetch bool
+}
+
+func (f *pageFlags) add(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.pages, "pages", "", "the saved pages, as HOST/PATH.html (default pages, beside FILE)")
+	// --fetch saves you gathering pages by hand, so give it for a new case. It is off so that a trial is repeatable, and
+	// calls no site. Not measured; the nearest entry is journal/authors.md.
+	flags.BoolVar(&f.fetch, "fetch", false, "fetch pages that are not saved yet, and save them")
+}
+
+func (f *pageFlags) web(ctx context.Context, template string) (desk.Web, error) {
+	dir := cmp.Or(f.pages, filepath.Join(filepath.Dir(template), pagesDir))
+	if !f.fetch {
+		return saved.Pages{os.DirFS(dir)}, nil
 	}
-	return t, nil
+	fetcher, err := web.New(web.Config{Proxy: cmp.Or(os.Getenv("HTTPS_PROXY"), os.Getenv("https_proxy"))})
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, fetcher.Close)
+	return saved.Keeper{Dir: dir, Web: fetcher}, nil
 }
 
 func (f *tryFlags) checkedPlan() (trial.Plan, error) {

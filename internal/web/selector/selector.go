@@ -42,6 +42,8 @@ type Spec struct {
 	Skip      int  // lines above the header of CSV
 	Separator byte // of its cells
 
+	Memo *Memo // no template sets it
+
 	wanted uint8  // a bit for each [Cause] whose rows are asked for too: see [Spec.Again]
 	causes uint32 // of each comparison
 }
@@ -93,7 +95,7 @@ func Compile(spec Spec) (_ *Selector, err error) {
 // object's members come in the order of their names. A document that stops short is an error.
 // What it leaves out is nil, unless the spec asks for that.
 func (s *Selector) Select(body []byte) ([]any, *LeftOut, error) {
-	root, err := s.decode(body)
+	root, err := s.spec.Memo.decode(s, body)
 	if err != nil {
 		return nil, nil, err
 	}
