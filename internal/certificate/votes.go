@@ -122,6 +122,18 @@ func (h *Hearing) PrefetchVotes() {
 	prefetch.List(h.packed)
 }
 
+// PrefetchSaid fetches what the first of the votes say, once those lists have come.
+func (h *Hearing) PrefetchSaid() {
+	for _, vote := range h.Votes[:min(len(h.Votes), 1)] {
+		prefetch.List(vote)
+	}
+	for i := range h.said[:min(len(h.said), usualVotes)] {
+		if h.said[i].Twin == i {
+			prefetch.List(h.said[i].Voices)
+		}
+	}
+}
+
 // PrefetchAdoption fetches what [Hearing.Adopt] writes.
 func (h *Hearing) PrefetchAdoption() {
 	prefetch.Between(&h.Votes, &h.packed)

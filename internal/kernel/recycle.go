@@ -35,7 +35,8 @@ func (s *spare[T]) give(thing *T) {
 func (k *Kernel) recycleHearings() {
 	clear(k.spareHearings) // Those that were not needed still refer to their questions and votes.
 	k.spareHearings = k.spareHearings[:0]
-	for _, h := range k.left {
+	for i, h := range k.left {
+		k.left[min(i+prefetch.Group/4, len(k.left)-1)].fetchSelf()
 		k.slabs.release(h)
 		h.unrevealed = nil
 		k.slots.release(h.slot)
@@ -71,6 +72,7 @@ var votesRooms = sync.Pool{New: func() any { return new(votesRoom) }}
 func (h *Hearing) roomForVotes() *votesRoom {
 	if h.votesRoom == nil {
 		h.votesRoom = votesRooms.Get().(*votesRoom)
+		*h.votesRoom = votesRoom{}
 	}
 	return h.votesRoom
 }
@@ -78,7 +80,7 @@ func (h *Hearing) roomForVotes() *votesRoom {
 func (h *Hearing) releaseVotesRoom() {
 	if room := h.votesRoom; room != nil {
 		h.is.Record.Adopt(new(certificate.VoteList))
-		h.gists, h.votesRoom, *room = nil, nil, votesRoom{}
+		h.gists, h.votesRoom = nil, nil
 		votesRooms.Put(room)
 	}
 }

@@ -3,6 +3,9 @@
 // A read that no cache has takes about 330 ns, if the next one depends on it. These only ask for the memory, and do not wait for it.
 // So call them some time before the use, and follow the pointers of what they have fetched in a later step. [Each] arranges that.
 // Nothing here changes any outcome.
+//
+// To take the address of a field, Go first reads its struct, to see that the pointer is not nil. That read does wait. So
+// compare the pointer with nil first, as in "if p != nil { prefetch.Line(&p.field) }", and the compiler leaves the read out.
 package prefetch
 
 import "unsafe"

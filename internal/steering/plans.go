@@ -77,7 +77,7 @@ type alarm struct {
 // Invariant: between looks, each plan has one alarm, which agrees with it. The alarms lie in one array, so a block finds those
 // that are due without touching a plan or a hearing. Most are set many times and never ring, which makes that cheaper than a timer wheel.
 type plans struct {
-	pages  []*[plansInAPage]plan // by the hearing's slot
+	pages  [][]plan // by the hearing's slot
 	alarms []alarm
 }
 
@@ -88,7 +88,7 @@ func (ps *plans) len() int { return len(ps.alarms) }
 // of returns a hearing's plan, or else a blank one. Whoever changes it must then keep or drop it.
 func (ps *plans) of(h *kernel.Hearing) *plan {
 	for h.Slot() >= len(ps.pages)*plansInAPage {
-		ps.pages = append(ps.pages, new([plansInAPage]plan))
+		ps.pages = append(ps.pages, make([]plan, plansInAPage))
 	}
 	return ps.at(h.Slot())
 }
@@ -99,7 +99,7 @@ func (ps *plans) at(slot int) *plan { return &ps.pages[slot/plansInAPage][slot%p
 func (ps *plans) prefetch(h *kernel.Hearing) {
 	if p := ps.of(h); h.Seats() == 0 || !h.Awaited() {
 		prefetch.Value(p)
-	} else {
+	} else if p != nil {
 		prefetch.Between(&p.Alarm, &p.seats)
 	}
 }
