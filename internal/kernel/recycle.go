@@ -36,7 +36,7 @@ func (k *Kernel) recycleHearings() {
 	clear(k.spareHearings) // Those that were not needed still refer to their questions and votes.
 	k.spareHearings = k.spareHearings[:0]
 	for i, h := range k.left {
-		k.left[min(i+prefetch.Group/4, len(k.left)-1)].fetchSelf()
+		ahead(k.left, i).fetchSelf()
 		k.slabs.release(h)
 		h.unrevealed = nil
 		k.slots.release(h.slot)

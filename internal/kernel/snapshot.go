@@ -73,7 +73,7 @@ func (k *Kernel) copyQuestions() []questionState {
 	all := slices.AppendSeq(make([]*Question, 0, len(k.questions)), maps.Values(k.questions))
 	copies := make([]questionState, len(all))
 	prefetch.Each(len(all),
-		func(i int) { prefetch.Value(&all[i].is) },
+		func(i int) { prefetch.Value(all[i]) },
 		func(i int) {
 			copies[i] = all[i].is
 			copies[i].Record.Appeals = slices.Clone(copies[i].Record.Appeals)

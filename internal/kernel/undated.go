@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -32,23 +33,27 @@ func (q *Question) awaitsDate(h *Hearing) bool {
 // Date gives this block's date to the questions that the last one carried. It must come before any other question is asked by a request.
 func (k *Kernel) Date() {
 	k.out.Dated, k.is.Undated = k.is.Undated, roomLike(k.is.Undated)
-	date := time.UnixMilli(k.is.Now.Unix)
-	for _, id := range k.out.Dated {
-		q := k.questions[id]
-		r := &q.is.Record
-		q.undated, r.Asked.Unix, k.out.NeedsSeal = false, k.is.Now.Unix, true
-		if q.asked.IsTimeless() {
-			q.asked.Date(date)
-		} else {
-			q.asked = k.host.Books.Case(r)
-		}
-		if h := q.hearing; h == nil {
-			r.Asked = k.is.Now
-			k.begin(q)
-		} else if asker := h.is.Origin.Asker; asker.ID == id {
-			asker.Asked = r.Asked
-			h.asked.Date(date)
-		}
+	dated := make([]*Question, len(k.out.Dated))
+	prefetch.Each(len(dated),
+		func(i int) { dated[i] = k.questions[k.out.Dated[i]]; dated[i].fetchPatience() },
+		func(i int) { dated[i].fetchDating() },
+		func(i int) { k.date(dated[i]) })
+}
+
+func (k *Kernel) date(q *Question) {
+	r, date := &q.is.Record, time.UnixMilli(k.is.Now.Unix)
+	q.undated, r.Asked.Unix, k.out.NeedsSeal = false, k.is.Now.Unix, true
+	if q.asked.IsTimeless() {
+		q.asked.Date(date)
+	} else {
+		q.asked = k.host.Books.Case(r)
+	}
+	if h := q.hearing; h == nil {
+		r.Asked = k.is.Now
+		k.begin(q)
+	} else if asker := h.is.Origin.Asker; asker.ID == r.ID {
+		asker.Asked = r.Asked
+		h.asked.Date(date)
 	}
 }
 

@@ -18,7 +18,8 @@ func (k *Kernel) Drawing(height uint64, seed record.Digest, seats int) func(yiel
 	return func(yield func(*Hearing) bool) {
 		var order []record.Validator
 		var drawn Hearing
-		for _, h := range k.undrawn {
+		for i, h := range k.undrawn {
+			ahead(k.undrawn, i).fetchDrawing()
 			draw := h.is.Record.Draw
 			if draw.Height != height || h.Appeal() || !h.inMemory || len(h.waiting) == 0 {
 				continue

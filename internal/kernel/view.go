@@ -7,6 +7,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -53,7 +54,8 @@ func (k *View) Census() Census {
 func (k *Kernel) Touched() []*Hearing {
 	clear(k.told)
 	k.touched, k.told = k.told[:0], k.touched
-	for _, h := range k.told {
+	for i, h := range k.told {
+		prefetch.Line(ahead(k.told, i))
 		h.touched = false
 	}
 	return k.told
@@ -228,7 +230,7 @@ func (h *Hearing) Strays() ballot.Set {
 			kinds, answers, weights = append(kinds, len(answers)), append(answers, h.answer(vote)), append(weights, 0)
 		}
 	}
-	if len(answers) < 2 {
+	if len(answers) < 2 || len(answers) == 2 && c.Alike(answers[0], answers[1]) && c.Alike(answers[1], answers[0]) { // Then it does not matter which is the median.
 		return nil
 	}
 	for seat := range r.Seats {

@@ -99,7 +99,7 @@ func (ps *plans) at(slot int) *plan { return &ps.pages[slot/plansInAPage][slot%p
 func (ps *plans) prefetch(h *kernel.Hearing) {
 	if p := ps.of(h); h.Seats() == 0 || !h.Awaited() {
 		prefetch.Value(p)
-	} else if p != nil {
+	} else {
 		prefetch.Between(&p.Alarm, &p.seats)
 	}
 }
