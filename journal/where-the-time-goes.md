@@ -71,3 +71,8 @@ The disk is no cause. The kernel and the tunnels take a third of what is used, s
 
 **The question, written before the run.** Batches now travel ahead of their proposal, seals travel beside the log, a question takes a fifth fewer bytes, and readers no longer poll every member.
 Each was measured in a rig on one machine, and such rigs have been wrong about 400 before. Does the step stay short among 400, and what is then largest?
+
+## After the hall was made cheaper
+
+**The question, written before the run.** The second run was short of processors. Since then the hall, the signatures and the parsing of pages have become cheaper, and appeals and first hearings begin sooner.
+Does a validator now fit its share of a machine? And do two more threads, which the run turns on and off every ten seconds, shorten the votes on a block?
