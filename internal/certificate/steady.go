@@ -28,7 +28,7 @@ func (h *Hearing) Reading() *Reading {
 
 // Split returns as much of the hearing that this one reads again as a count needs. It must have an earlier reading.
 func (h *Hearing) Split(roster *Roster) *Hearing {
-	split := &Hearing{ID: h.ID, Draw: h.Draw, Repeat: true, Votes: h.Earlier.Votes}
+	split := &Hearing{ID: h.ID, Draw: h.Draw, Repeat: true, Votes: h.Earlier.Votes, Seats: make(Seats, 0, len(h.Earlier.Seats))}
 	for i, v := range roster.Order(h.Draw, len(h.Earlier.Seats)) {
 		split.Seats = append(split.Seats, Seat{Validator: v, Vote: h.Earlier.Seats[i]})
 	}
