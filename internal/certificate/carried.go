@@ -73,15 +73,15 @@ func CarryRefuting(was *stream.Refuting) (*Round, Cause) {
 	return new(carryRound(&was.Round)), named[Cause](was.Cause)
 }
 
-// VerifySeats checks the draws and commitments of some rounds. That much of [Verify] has not changed since rules 4, and needs no case.
-func VerifySeats(rounds []Round, c Context) error {
+// VerifySeats checks the draws and commitments of some rounds. That much of [Verify] needs no case, and since rules 4 only the form of a commitment has changed.
+func VerifySeats(rounds []Round, c Context, commitmentTo Committing) error {
 	for _, r := range rounds {
 		hearings := []*Hearing{r.Hearing}
 		for _, w := range r.Wordings {
 			hearings = append(hearings, w.Hearing)
 		}
 		for _, h := range hearings {
-			if _, err := c.checkSeats(h, r.Decided); err != nil {
+			if _, err := c.checkSeats(h, r.Decided, commitmentTo); err != nil {
 				return err
 			}
 		}

@@ -23,6 +23,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 )
 
 const format = "tallyhall-dossier/2"
@@ -133,7 +134,7 @@ func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
 	seed := func(height uint64) (record.Digest, bool) { return seeds[height], seeds[height] != record.Digest{} }
 	older, known := rules < record.Rules, certificate.Context{Case: asked, Roster: d.RosterOf, Seal: seed}
 	if older {
-		err = cmp.Or(certificate.VerifySeats(checkable, known), checkOlderPayment(d.Whole(), q, rules, asked))
+		err = cmp.Or(certificate.VerifySeats(checkable, known, legacy.Commitment6), checkOlderPayment(d.Whole(), q, rules, asked))
 	} else {
 		err = certificate.Verify(q, known)
 	}

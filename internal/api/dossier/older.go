@@ -60,7 +60,7 @@ func checkOlderPayment(encoded []byte, q *certificate.Question, rules int, asked
 // paidByIncidentsUnder is the version of the rules whose records have a basis, and no ledger.
 const paidByIncidentsUnder = 4
 
-// seatsCheckableFrom is the first version of the rules that drew seats, and had them commit, as these do.
+// seatsCheckableFrom is the first version of the rules that drew seats as these do.
 const seatsCheckableFrom = 4
 
 // votesReadableFrom is the first version of the rules whose votes this program can unpack.
