@@ -5,6 +5,7 @@
 package book
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -53,6 +54,8 @@ func Read(file []byte, template *contract.Template, format Format) (*Book, error
 	b.text, _, err = transform.Bytes(unicode.BOMOverride(encoding.NewDecoder()), file)
 	if err != nil {
 		return nil, fmt.Errorf("decode the file: %w", err)
+	} else if len(bytes.TrimSpace(b.text)) == 0 {
+		return nil, errors.New("it is empty")
 	}
 	b.header, err = findHeader(b.text, template, format)
 	if err != nil {

@@ -70,6 +70,8 @@ func TestEachWayOfSavingABookGivesTheSamePolicies(t *testing.T) {
 		with("http://a.example http://b.example", `"[""http://a.example"", ""http://b.example""]"`):                             {},
 		in(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), with(",", "\t")):                                                {},
 
+		with("25000", "2.5000E+04", "-2.5", "-2.50E+00"): {},
+
 		in(charmap.Windows1252, clean): {Encoding: "windows-1252"},
 
 		with("25000", `"25,000"`, "2026-02-01", "2/1/2026"): {Decimal: ".", Dates: "M/D/Y"},
@@ -111,6 +113,10 @@ func TestAFaultNamesItsRowColumnAndCause(t *testing.T) {
 		{with("cover_until", "cover_untill"), "row 1, column cover_untill: the template has no such param"},
 		{with("zone", "Town"), "row 1, column Town: the column town gives town too"},
 		{with("town,", "", "Zürich,", ""), "row 1: the header has no column town"},
+		{with("25000", "2.5E+04"), "how a spreadsheet rounds"},
+		{with("2026-02-01", "46054"), "format the column as dates"},
+		{clean + "Total,,,,,25000,,,,,\n", `row 3, column id: "Total" begins a row of totals`},
+		{"\ufeff\r\n", "it is empty"},
 		{header, "no rows below its header"},
 		{row, "is a header, with the columns id, sites, town, payout"},
 	} {

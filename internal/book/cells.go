@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -88,7 +89,7 @@ func (r cellReader) number(cell string, isWhole bool) (float64, error) {
 		return 0, errors.New("is ambiguous: its mark may be of thousands or of decimals; name the decimal mark, with --decimal . or --decimal ,")
 	case err != nil:
 		return 0, fmt.Errorf("%w; write figures alone, with no unit or currency sign", err)
-	case strings.Contains(string(n), "E+"):
+	case hidesDigits(string(n)):
 		return 0, errors.New("is how a spreadsheet rounds a number; format the column to show every digit")
 	case isWhole && !notation.IsWhole(n):
 		return 0, errors.New("is not a whole number; if amounts have cents, give them all in cents")
@@ -100,6 +101,18 @@ func (r cellReader) number(cell string, isWhole bool) (float64, error) {
 	return f, nil
 }
 
+var withExponent = regexp.MustCompile(`(?:\.(\d*))?E\+(\d+)$`)
+
+// hidesDigits reports whether a number has an exponent, and stops short of its units: 2.5E+04 may have been 25,499.
+func hidesDigits(number string) bool {
+	parts := withExponent.FindStringSubmatch(number)
+	if parts == nil {
+		return false
+	}
+	exponent, err := strconv.Atoi(parts[2])
+	return err != nil || exponent > len(parts[1])
+}
+
 func truth(cell string) (bool, error) {
 	switch strings.ToLower(cell) {
 	case "true", "yes", "y", "1":
@@ -109,6 +122,8 @@ func truth(cell string) (bool, error) {
 	}
 	return false, errors.New("is neither yes nor no")
 }
+
+var serialDay = regexp.MustCompile(`^\d{5}([.,]\d+)?$`)
 
 var errNoOffset = errors.New("does not say in which zone it is; write a moment like 2027-01-31 18:00+01:00")
 
@@ -135,6 +150,8 @@ func (r cellReader) time(cell string) (t time.Time, isFixed bool, _ error) {
 	switch {
 	case !t.IsZero():
 		return t, isFixed, nil
+	case serialDay.MatchString(cell):
+		return t, false, errors.New("is how a spreadsheet counts days; format the column as dates, and save it again")
 	case r.dates != "":
 		return t, false, fmt.Errorf("%w, read in the order %s; write it like 2027-01-31", fault, r.dates)
 	}

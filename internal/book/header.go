@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -130,6 +131,9 @@ func (h *header) read(r row) (client.Policy, *RejectedRow) {
 			return reject(place, "%.40q is under no heading; a cell that holds %q must be in quotes", cell, h.separator)
 		}
 	}
+	if totalsLabel.MatchString(r.cells[0]) {
+		return reject(0, "%q begins a row of totals; delete the row", r.cells[0])
+	}
 	if last := len(h.headings) - 1; len(r.cells) > last+1 && r.cells[last] != "" && len(r.cells) > h.fewestCells() {
 		return reject(last+1, "the row has %d cells, and another has %d; a cell that holds %q must be in quotes", len(r.cells), h.fewestCells(), h.separator)
 	}
@@ -159,6 +163,8 @@ func (h *header) read(r row) (client.Policy, *RejectedRow) {
 	}
 	return policy, nil
 }
+
+var totalsLabel = regexp.MustCompile(`^(?i:(sub|grand )?totals?):?$`)
 
 var errDamaged = errors.New("its text is in another encoding; save the file as CSV in UTF-8, or name its encoding, as with --encoding windows-1252")
 

@@ -27,11 +27,15 @@ func NewLabel(currency string, metadata json.RawMessage) (_ Label, field string,
 	if json.Compact(&object, metadata) != nil || object.Bytes()[0] != '{' {
 		return "", "metadata", errors.New("it is not a JSON object")
 	}
-	if object.Len() > MaxMetadata {
-		return "", "metadata", fmt.Errorf("it has %d bytes as JSON; send at most %d", object.Len(), MaxMetadata)
+	text := unescaped.Replace(object.String())
+	if len(text) > MaxMetadata {
+		return "", "metadata", fmt.Errorf("it has %d bytes as JSON; send at most %d", len(text), MaxMetadata)
 	}
-	return Label(currency + object.String()), "", nil
+	return Label(currency + text), "", nil
 }
+
+// unescaped undoes what Go's encoder does for HTML, so that an export in CSV shows "Smith & Sons" as it was typed.
+var unescaped = strings.NewReplacer(`\\`, `\\`, `\u0026`, "&", `\u003c`, "<", `\u003e`, ">")
 
 // Parts is the inverse of [NewLabel].
 func (l Label) Parts() (currency string, metadata json.RawMessage) {

@@ -36,3 +36,9 @@ func TestABadLabelNamesItsField(t *testing.T) {
 		}
 	}
 }
+
+func TestALabelKeepsAnAmpersandAsItWasTyped(t *testing.T) {
+	if got, _, err := NewLabel("", []byte(`{"a":"B \u0026 C","b":"\\u0026"}`)); got != `{"a":"B & C","b":"\\u0026"}` {
+		t.Errorf("it is %s: %v", got, err)
+	}
+}
