@@ -5,6 +5,7 @@ type NodeStatus struct {
 	Network   string `json:"network" doc:"The network's id, which every signature covers."`
 	PublicKey string `json:"public_key" doc:"The key that proofs are checked against. Get it from the founders, not from a node that you doubt."`
 	Validator int    `json:"validator" doc:"This node's place among the validators."`
+	Release   string `json:"release,omitempty" doc:"Of the program that it runs."`
 
 	Height     uint64 `json:"height"`
 	CaughtUp   bool   `json:"caught_up"`

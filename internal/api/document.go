@@ -65,7 +65,7 @@ var statuses = map[int]string{
 }
 
 // Anyone may read these, and credentials change nothing. Other reads show more with them.
-var openToAll = []string{"/v1/status", "/v1/validators", "/v1/epochs", "/v1/forks", "/v1/orders", "/v1/templates"}
+var openToAll = []string{"/v1/status", "/v1/validators", "/v1/peers", "/v1/epochs", "/v1/forks", "/v1/orders", "/v1/templates"}
 
 // These reads have nothing to show a stranger.
 var neverOpen = []string{"get-account", "get-spending", "list-keys", "list-applications", "list-statements", "list-watches", "get-sweep", "get-sites"}

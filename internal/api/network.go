@@ -17,7 +17,7 @@ func (s *server) status(context.Context, *struct{}) (*client.NodeStatus, error) 
 	agreed := current.Hall
 	status := &client.NodeStatus{
 		Network: s.cfg.Network.String(), PublicKey: s.cfg.PublicKey.String(), Validator: int(s.cfg.Self),
-		CaughtUp: health.CaughtUp, Overloaded: health.Overloaded, Ended: health.Ended,
+		Release: s.cfg.Release, CaughtUp: health.CaughtUp, Overloaded: health.Overloaded, Ended: health.Ended,
 		Epoch: current.Number, Validators: agreed.Size(), Committee: agreed.Committee, MaxRounds: agreed.MaxRounds(),
 		MaxAppeals: agreed.MaxAppeals, AppealWindowS: agreed.AppealWindow.Seconds(), PatienceS: agreed.Patience.Seconds(),
 		LeastRisk: s.reach(0, false).FalsePayout, Reach: s.reach(usualRisk, false),
@@ -37,6 +37,14 @@ const usualRisk = 1e-9
 func (s *server) reach(risk float64, twoThirds bool) client.Reach {
 	agreed := &s.backend.Epoch().Hall
 	return view.Reach(agreed.Size(), agreed.Committee, ballot.Strictness{Nines: ballot.NinesOf(risk), TwoThirds: twoThirds})
+}
+
+// peers never waits for the log either.
+func (s *server) peers(context.Context, *struct{}) (*client.PeerList, error) {
+	if s.cfg.Peers == nil {
+		return &client.PeerList{Peers: []client.Peer{}}, nil
+	}
+	return s.cfg.Peers(), nil
 }
 
 func (s *server) validators(context.Context, *struct{}) (validators []client.Validator, _ error) {

@@ -42,6 +42,7 @@ type right struct{ audience, scopes, query, body string }
 // rights has a row for every route. A question's id is that of the holder's claim, which the sponsor paid for.
 var rights = map[string]right{
 	"GET /v1/status":           {audience: unchecked},
+	"GET /v1/peers":            {audience: unchecked},
 	"GET /v1/validators":       {audience: unchecked},
 	"GET /v1/templates":        {audience: unchecked},
 	"GET /v1/templates/{name}": {audience: unchecked},

@@ -48,6 +48,7 @@ func (s *server) route(api huma.API) {
 	s.routeKeys(api)
 	s.routeSpending(api)
 	s.routePolicies(api)
+	get(api, "list-peers", "/v1/peers", "List each validator's state and release, as this node finds them", s.peers)
 	get(api, "list-validators", "/v1/validators", "List the validators and their standing, as this node last saw it", s.validators)
 	s.routeEpochs(api)
 	s.routeForks(api)

@@ -11,12 +11,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
+	"github.com/tallyhall/tallyhall/internal/lab/trial"
+	"github.com/tallyhall/tallyhall/internal/model"
 )
 
 func init() { register(groupRun, devCommand) }
 
 func devCommand() *cobra.Command {
 	var options dev.Options
+	var models string
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a local network and a simulated world",
@@ -25,9 +28,19 @@ sites and models, until SIGINT or SIGTERM. It has the contract kessa-port.
 
 Once it is ready, DIR/dev.json lists its nodes and a bearer token. A validator that
 dies stays dead; dev.json has the command that restarts it. Run on the same DIR, a
-network carries on where it stopped.`,
-		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+network carries on where it stopped.
+
+With --models and --web live, its validators ask real models about real pages.`,
+		Example: "  tallyhall dev\n  tallyhall dev --validators 4 --models panel.yaml --web live",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			if err := options.CheckWeb(); err != nil {
+				return misused(cmd, err)
+			}
+			options.Models, err = readModels(models)
+			if err != nil {
+				return err
+			}
 			options.Progress = cmd.ErrOrStderr()
 			d, err := dev.Start(cmd.Context(), options)
 			if err != nil {
@@ -47,8 +60,28 @@ network carries on where it stopped.`,
 	}
 	devFlags(cmd, &options)
 	cmd.Flags().StringVar(&options.UpgradeFrom, "upgrade-from", "", "first upgrade the stopped network in DIR, from the release whose `PROGRAM` this is")
+	// --models and --web live give real answers. They are off since they need keys, cost money and call real sites. --allow-private is
+	// off since any template could then read your own network: give it for pages that you serve yourself. See journal/books.md.
+	cmd.Flags().StringVar(&models, "models", "", "a YAML `FILE` of real models, as for contract try, which the validators take in turn")
+	cmd.Flags().StringVar(&options.Web, "web", "", "live to fetch pages from their real addresses, or simulated (default as it was, and at first simulated)")
+	cmd.Flags().BoolVar(&options.AllowPrivate, "allow-private", false, "with --web live, also fetch from this machine and its network")
 	cmd.Flags().Bool("json", false, "once it is ready, print what dev.json holds")
 	return cmd
+}
+
+// readModels returns nil if no file is named.
+func readModels(file string) (models []model.Config, _ error) {
+	if file == "" {
+		return nil, nil
+	}
+	panel, err := parseFile(file, trial.ParsePanel)
+	if err == nil && len(panel) == 0 {
+		err = fmt.Errorf("%s lists no model", file)
+	}
+	for _, member := range panel {
+		models = append(models, member.Settings)
+	}
+	return models, err
 }
 
 func devFlags(cmd *cobra.Command, options *dev.Options) {
@@ -68,14 +101,24 @@ func describeDev(w io.Writer, d *dev.Dev) {
   world     %s/
   details   %s
 
-Ask whether the port of Kessa was closed:
+`, len(d.Info.Nodes), url, d.Info.World, filepath.Join(d.Cluster.Dir, dev.File))
+	if d.Info.Models != nil {
+		fmt.Fprintf(w, "Every question calls real models, at your cost: %s.\n\n", strings.Join(d.Info.Models, ", "))
+	} else if d.Info.Web == dev.LiveWeb {
+		fmt.Fprint(w, "The models are stubs that only match words. Give --models before you rely on an answer.\n\n")
+	}
+	if d.Info.Web == dev.LiveWeb {
+		fmt.Fprintf(w, "Pages come from their real addresses, so %s has no sources. Publish a template of your own.\n\nCtrl-C stops everything.\n", dev.Contract)
+		return
+	}
+	fmt.Fprintf(w, `Ask whether the port of Kessa was closed:
 
   curl %s/v1/contracts/%s/questions \
     -H 'Authorization: Bearer %s' \
     -H 'Idempotency-Key: claim-1' -d '{"args": {}}'
 
 Ctrl-C stops everything.
-`, len(d.Info.Nodes), url, d.Info.World, filepath.Join(d.Cluster.Dir, dev.File), url, dev.Contract, d.Info.Token)
+`, url, dev.Contract, d.Info.Token)
 }
 
 // reportDeaths returns when ctx ends.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/cli/explain"
 	"github.com/tallyhall/tallyhall/internal/lab/dev"
+	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 	"github.com/tallyhall/tallyhall/internal/node/doctor"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
@@ -63,7 +64,7 @@ func examineValidator(cmd *cobra.Command, dir, page string) []doctor.Finding {
 	if err != nil {
 		return []doctor.Finding{{Check: "settings", Verdict: doctor.Failure, Detail: err.Error()}}
 	}
-	if _, err := os.Stat(filepath.Join(dir, "..", dev.File)); err == nil {
+	if _, err := os.Stat(filepath.Join(dir, "..", dev.File)); err == nil && server.IsWorld(h.Settings.Web) {
 		page = cmp.Or(page, devPage) // It can reach only the simulated world.
 	}
 	return doctor.Examine(cmd.Context(), h, cmp.Or(page, publicPage))

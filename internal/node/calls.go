@@ -17,6 +17,7 @@ const (
 	callSnapshot = "snapshot"
 	callCompare  = "compare"
 	callKeeper   = "keeper"
+	callReport   = "report"
 )
 
 // answerCall serves a link that a peer opened.
@@ -26,6 +27,8 @@ func (n *node) answerCall(peer *mesh.Link) {
 	case err != nil:
 	case string(purpose) == callSnapshot:
 		n.donate(peer)
+	case string(purpose) == callReport:
+		n.giveReport(peer)
 	case string(purpose) == callKeeper && n.working.Load() != nil:
 		n.keeper.Serve(peer.Context(), peer)
 	case string(purpose) == callCompare && n.donor.Load() != nil && n.comparisons.allow(peer.Member): // It has a donor once it has its log.

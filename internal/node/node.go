@@ -71,6 +71,7 @@ type node struct {
 	pace      pace.Meter
 	workload  order.Workload
 	roll      rollCall
+	survey    survey
 
 	donor      atomic.Pointer[snapshot.Donor] // nil until the log is open
 	fetched    *snapshot.Snapshot             // to be installed

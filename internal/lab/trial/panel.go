@@ -16,6 +16,8 @@ type Member struct {
 	Name  string
 	Model desk.Model
 	Price Price
+
+	Settings model.Config // of a real model
 }
 
 // A Price is for a million tokens, in any currency.
@@ -62,7 +64,7 @@ func ParsePanel(source []byte) ([]Member, error) {
 			return nil, err
 		}
 		for range min(max(1, entry.Copies), maxCopies) {
-			panel = append(panel, Member{fmt.Sprintf("%s#%d", entry.Name, len(panel)+1), client, entry.Price})
+			panel = append(panel, Member{fmt.Sprintf("%s#%d", entry.Name, len(panel)+1), client, entry.Price, entry.Config})
 		}
 	}
 	return panel, nil

@@ -32,18 +32,24 @@ func checkNode(ctx context.Context, settings home.Settings) Finding {
 	return found(OK, "", "it is running, at height %d of epoch %d", status.Height, status.Epoch)
 }
 
-func askStatus(ctx context.Context, settings home.Settings) (status client.NodeStatus, _ error) {
+// OwnAPI returns where a validator on this machine serves its API, and a client for requests that hold nothing secret.
+func OwnAPI(settings home.Settings) (url string, _ *http.Client) {
 	scheme := "http://"
 	if settings.TLSCert != "" {
 		scheme = "https://"
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+settings.API+"/v1/status", nil)
+	// The certificate is for the node's public name, and not for where it listens.
+	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}
+	return scheme + settings.API, &http.Client{Transport: transport, Timeout: statusTimeout}
+}
+
+func askStatus(ctx context.Context, settings home.Settings) (status client.NodeStatus, _ error) {
+	url, web := OwnAPI(settings)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/v1/status", nil)
 	if err != nil {
 		return status, err
 	}
-	// The certificate is for the node's public name, and not for where it listens. Nothing secret is sent.
-	transport := &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}
-	reply, err := (&http.Client{Transport: transport, Timeout: statusTimeout}).Do(request)
+	reply, err := web.Do(request)
 	if err != nil {
 		return status, err
 	}

@@ -22,6 +22,6 @@ def dev(tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[str, Any]]:
             while not info.exists():
                 assert process.poll() is None, "tallyhall dev has stopped"
                 time.sleep(0.1)
-            yield json.loads(info.read_text())
+            yield json.loads(info.read_text()) | {"dir": info.parent}
         finally:
             process.terminate()

@@ -223,3 +223,19 @@ def test_one_node_proves_an_open_question_and_a_refusal(dev: Any, hall: Tallyhal
         hall.get("00" * 16)
     with pytest.raises(RefusedError, check=lambda refusal: refusal.proved):
         hall.ask("no-such", "refused")
+
+
+def test_a_dev_network_is_found_and_a_policys_label_is_proved(dev: Any, monkeypatch: pytest.MonkeyPatch) -> None:
+    with pytest.raises(FileNotFoundError, match="no dev network is running"):
+        Tallyhall.from_dev(dev["dir"] / "elsewhere")
+    monkeypatch.setenv("TALLYHALL_DIR", str(dev["dir"]))
+    with Tallyhall.from_dev() as hall:
+        terms = policy(dev, "BW/1")
+        terms["currency"], terms["metadata"] = "EUR", {"broker": "A & B"}
+        hall.create("port_closure", [terms])
+        asked = hall.ask("BW/1", "labelled")
+        for question in hall.get(asked.id), hall.wait(asked.id):
+            shown = question.reported if isinstance(question, tallyhall.Open) else vars(question)
+            assert (shown["currency"], shown["policy_metadata"]) == ("EUR", {"broker": "A & B"})
+        totals = hall.totals(contract="BW/1")
+        assert (totals["paid"], totals["currencies"]) == (0, {"EUR": {"awarded": 1000, "paid": 1000}})

@@ -1,3 +1,4 @@
+import { devConfig } from "./dev.js";
 import { BadProofError, RefusedError, UndeterminedError } from "./errors.js";
 import { Office } from "./office.js";
 import { askInBatches, type RowResult } from "./batch.js";
@@ -20,6 +21,14 @@ export class Tallyhall extends Office {
   readonly verifier: Verifier;
   readonly #session: Session;
   readonly #bundler: Bundler;
+
+  /**
+   * Connects to the network that `tallyhall dev` is running in a directory: by default $TALLYHALL_DIR, or else .tallyhall.
+   * It acts as that network's demo application, unless $TALLYHALL_TOKEN holds another's token.
+   */
+  static fromDev(dir?: string): Tallyhall {
+    return new Tallyhall(devConfig(dir));
+  }
 
   constructor(config: Config) {
     const session = new Session(config);

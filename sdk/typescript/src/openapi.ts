@@ -571,6 +571,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/peers": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** List each validator's state and release, as this node finds them */
+        get: operations["list-peers"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/questions": {
         parameters: {
             query?: never;
@@ -1836,6 +1853,8 @@ export interface components {
             public_key: string;
             /** @description What it reaches for a template that asks for the usual risk, 1e-9. */
             reach: components["schemas"]["Reach"];
+            /** @description Of the program that it runs. */
+            release?: string;
             /** @description Why a node that has not halted is not caught up. */
             trouble?: string;
             /**
@@ -1918,6 +1937,25 @@ export interface components {
              * @description When the contract's patience is over.
              */
             until?: string;
+        };
+        Peer: {
+            /** Format: int64 */
+            height?: number;
+            /** Format: int64 */
+            index: number;
+            name?: string;
+            operator: string;
+            release?: string;
+            /** @enum {string} */
+            state: "working" | "behind" | "unreachable" | "other_rules";
+        };
+        PeerList: {
+            /**
+             * Format: date-time
+             * @description When it called them. Among 400 validators, that may be a minute ago.
+             */
+            at: string;
+            peers: components["schemas"]["Peer"][];
         };
         Policy: {
             /** @description Other applications that may only appeal. */
@@ -4042,6 +4080,28 @@ export interface operations {
             };
             401: components["responses"]["Unauthorized"];
             403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "list-peers": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["PeerList"];
+                };
+            };
             422: components["responses"]["UnprocessableEntity"];
             503: components["responses"]["ServiceUnavailable"];
         };

@@ -9,6 +9,7 @@ import { setTimeout } from "node:timers/promises";
 export interface Cluster {
   token: string;
   app: string;
+  dir: string;
   network: string;
   public_key: string;
   sites: string[];
@@ -29,6 +30,7 @@ export async function startCluster(): Promise<Cluster> {
   }
   return {
     ...JSON.parse(readFileSync(join(dir, "dev.json"), "utf8")),
+    dir,
     async stop() {
       dev.kill();
       await exited;

@@ -460,3 +460,16 @@ test("asks that come together share a signature, and one that is refused is sent
   );
   assert.ok(alone.has("b-0") && alone.has("b-20") && alone.size < rows.length, [...alone].join());
 });
+
+test("a dev network is found, and a policy's label is proved", async () => {
+  assert.throws(() => Tallyhall.fromDev(`${cluster.dir}/elsewhere`), /no dev network is running/);
+  const demo = Tallyhall.fromDev(cluster.dir);
+  const [contract, metadata] = ["BW/1", { broker: "A & B" }];
+  const cover = { from: "2000-01-01T00:00:00Z" };
+  await demo.create("port_closure", [{ id: contract, params: terms(), cover, currency: "EUR", metadata }]);
+  const { id } = await demo.ask({ contract, key: "labelled" });
+  for (const question of [await demo.get(id), await demo.wait(id)])
+    assert.deepEqual([question.currency, question.policy_metadata], ["EUR", metadata]);
+  const totals = await demo.totals({ contract });
+  assert.deepEqual([totals.paid, totals.currencies], [0, { EUR: { awarded: 100, paid: 100 } }]);
+});

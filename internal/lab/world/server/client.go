@@ -20,6 +20,9 @@ func WebConfig(baseURL string, reader int) web.Config {
 	return web.Config{Proxy: strings.Replace(baseURL, "://", "://"+readerPrefix+strconv.Itoa(reader)+"@", 1)}
 }
 
+// IsWorld reports whether some settings came from [WebConfig].
+func IsWorld(cfg web.Config) bool { return strings.Contains(cfg.Proxy, "://"+readerPrefix) }
+
 // ModelConfig returns the settings with which a validator reaches its model there.
 func ModelConfig(baseURL string, reader int) model.Config {
 	return model.Config{BaseURL: strings.TrimSuffix(baseURL, "/") + "/v1", Name: "stub", Key: readerPrefix + strconv.Itoa(reader), HTTP2: true}

@@ -1,9 +1,12 @@
 """The client."""
 
+import json
+import os
 import time
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
+from pathlib import Path
 from typing import Any, Literal, Self, Unpack, cast, overload
 from uuid import uuid4
 
@@ -63,6 +66,22 @@ class Tallyhall(Policies, Office):
         http = http or httpx.Client(limits=httpx.Limits(max_connections=None, max_keepalive_connections=32))
         self._session = Session(Nodes(nodes, patience, http), self.verifier, signer, timeout, validators or {})
         self._bundler = Bundler(self._session)
+
+    @classmethod
+    def from_dev(cls, directory: str | os.PathLike[str] | None = None, *, timeout: float | None = None) -> Self:
+        """Connects to the network that `tallyhall dev` is running in a directory: by default $TALLYHALL_DIR, or else .tallyhall.
+
+        It acts as that network's demo application, unless $TALLYHALL_TOKEN holds another's token.
+        """
+        file = Path(directory or os.environ.get("TALLYHALL_DIR") or ".tallyhall", "dev.json")
+        if not file.exists():
+            raise FileNotFoundError(f"no dev network is running in {file.parent}; start one with `tallyhall dev`")
+        dev = json.loads(file.read_bytes())
+        nodes = {node["url"]: number for number, node in enumerate(dev["nodes"])}
+        token = os.environ.get("TALLYHALL_TOKEN") or dev["token"]
+        return cls(
+            list(nodes), network=dev["network"], public_key=dev["public_key"], token=token, validators=nodes, timeout=timeout
+        )
 
     def close(self) -> None:
         self._session.nodes.http.close()

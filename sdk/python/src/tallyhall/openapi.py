@@ -224,6 +224,20 @@ Parked = TypedDict(
 )
 
 
+class Peer(TypedDict):
+    height: NotRequired[int]
+    index: int
+    name: NotRequired[str]
+    operator: str
+    release: NotRequired[str]
+    state: Literal["working", "behind", "unreachable", "other_rules"]
+
+
+class PeerList(TypedDict):
+    at: str
+    peers: list[Peer]
+
+
 class PolicyFilter(TypedDict):
     id: NotRequired[str | None]
     params: NotRequired[Any]
@@ -633,6 +647,7 @@ class NodeStatus(TypedDict):
     patience_s: float
     public_key: str
     reach: Reach
+    release: NotRequired[str]
     trouble: NotRequired[str]
     validator: int
     validators: int
