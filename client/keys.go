@@ -20,14 +20,18 @@ type Key struct {
 	PublicKey string    `json:"public_key" pattern:"^[0-9a-f]{64}$" doc:"Ed25519, in hexadecimal."`
 	Scopes    []string  `json:"scopes" nullable:"false" minItems:"1" enum:"read,ask,appeal,manage" doc:"manage is for every write but asks and appeals."`
 	ExpiresAt time.Time `json:"expires_at,omitzero" required:"false" doc:"Absent if it never does."`
+	Limit     *Limit    `json:"limit,omitempty" doc:"Keeps it to some of your own policies, with their questions and events. Its only scope must be read."`
 }
+
+// A Limit is a template's name, a prefix of policies' ids, or both.
+type Limit = record.Limit
 
 // AllScopes are those of a key that may do everything.
 func AllScopes() []string { return record.AllScopes.Names() }
 
 // Signed returns the key in the form that the log has, and that is signed.
 func (k Key) Signed() ([]byte, error) {
-	key := record.Key{Name: k.Name}
+	key := record.Key{Name: k.Name, Limit: k.Limit}
 	var err error
 	if key.Public, err = hex.DecodeString(k.PublicKey); err != nil {
 		return nil, fmt.Errorf("the public key is not hexadecimal: %w", err)
@@ -90,8 +94,17 @@ func (c *Client) AddKey(ctx context.Context, key Key) error {
 // NewToken makes a token for the application, and returns it with its key. The
 // secret is made here, and no node learns it. A zero expiry means never.
 func (c *Client) NewToken(ctx context.Context, name string, scopes []string, expires time.Time) (token string, key Key, err error) {
+	return c.newToken(ctx, Key{Name: name, Scopes: scopes, ExpiresAt: expires})
+}
+
+// NewLimitedToken is [Client.NewToken] for one that can only read, and only the policies within a limit.
+func (c *Client) NewLimitedToken(ctx context.Context, name string, limit Limit, expires time.Time) (token string, key Key, err error) {
+	return c.newToken(ctx, Key{Name: name, Scopes: record.ScopeRead.Names(), ExpiresAt: expires, Limit: &limit})
+}
+
+func (c *Client) newToken(ctx context.Context, key Key) (string, Key, error) {
 	public, secret, _ := ed25519.GenerateKey(nil) // It never fails.
-	key = Key{Name: name, PublicKey: hex.EncodeToString(public), Scopes: scopes, ExpiresAt: expires}
+	key.PublicKey = hex.EncodeToString(public)
 	return record.Token(c.cfg.App, secret), key, c.AddKey(ctx, key)
 }
 

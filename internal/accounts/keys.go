@@ -67,6 +67,10 @@ func (b *Books) considerAddKey(v *visit) (Action, *Refusal) {
 		return Refuse(Invalid, "name", nameRule)
 	case key.Scopes == 0:
 		return Refuse(Invalid, "scopes", "name at least one of %s", record.AllScopes)
+	case key.Limit != nil && key.Scopes != record.ScopeRead:
+		return Refuse(Invalid, "scopes", "a key with a limit can only read")
+	case key.Limit != nil && !b.isSound(*key.Limit):
+		return Refuse(Invalid, "limit", "give the name of a published template, without @ and a version, or how policies' ids begin, or both")
 	case b.expired(key):
 		return Refuse(Invalid, "expires", "that time has passed")
 	case !outranks(v.key, key):
@@ -79,6 +83,13 @@ func (b *Books) considerAddKey(v *visit) (Action, *Refusal) {
 		return Refuse(Forbidden, "application", "it has %d keys and tokens; revoke some", maxKeys)
 	}
 	return func() { v.account.Keys = append(keys, key) }, nil
+}
+
+// isSound reports whether a limit leaves some policies out, and could admit others.
+func (b *Books) isSound(limit record.Limit) bool {
+	soundTemplate := limit.Template == "" || len(b.Versions(limit.Template)) > 0
+	soundPrefix := limit.Prefix == "" || validID.MatchString(limit.Prefix)
+	return soundTemplate && soundPrefix && limit != record.Limit{}
 }
 
 // considerRevokeKey asks for no ration and heeds no suspension, or a thief could prevent it.

@@ -109,6 +109,8 @@ func (s *server) identify(ctx context.Context, from Credentials, signed bool, ne
 		return who, err
 	case !live:
 		return who, noSuchKey(field, who.app)
+	case who.key.Limit != nil && !admitsLimited(ctx):
+		return who, beyondLimit(field, who)
 	case !who.key.Scopes.Has(needs):
 		return who, refuse(http.StatusForbidden, field, "this takes the scopes %s, and it has %s", needs, who.key.Scopes).coded(client.CodeInsufficientScope)
 	}
@@ -123,9 +125,9 @@ func liveKey(h *hall.Hall, app string, public ed25519.PublicKey) (key record.Key
 
 // stillLive reports whether a key has neither expired nor been revoked since it was identified.
 func (s *server) stillLive(who identity) (live bool) {
-	var now record.Key // One that expired may have been added again, with other scopes.
+	var now record.Key // One that expired may have been added again, with other scopes or another limit.
 	s.backend.Read(func(h *hall.Hall) { now, live = liveKey(h, who.app, who.key.Public) })
-	return live && now.Scopes.Has(who.key.Scopes)
+	return live && now.Scopes.Has(who.key.Scopes) && (now.Limit == nil || who.key.Limit != nil && *now.Limit == *who.key.Limit)
 }
 
 func noSuchKey(field, app string) *problem {

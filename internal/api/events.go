@@ -89,6 +89,9 @@ func (s *server) beginEvents(ctx context.Context, filter *EventFilter) (who *rea
 	if who, err = s.reader(ctx); err != nil {
 		return nil, after, err
 	}
+	if who.key.Limit != nil && filter.Owner == who.app { // Whoever asks so expects each result to name the last that it was sent.
+		return nil, after, beyondLimit("query.owner", who.identity)
+	}
 	filter.Owner = who.focus(filter.Owner, filter.Contract)
 	after, err = s.eventPlace("query.after", filter.After)
 	return who, after, err

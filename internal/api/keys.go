@@ -83,7 +83,7 @@ func holdsAny(h *hall.Hall, holder []byte) bool {
 }
 
 func showKey(key record.Key) client.Key {
-	shown := client.Key{Name: key.Name, PublicKey: hex.EncodeToString(key.Public), Scopes: key.Scopes.Names()}
+	shown := client.Key{Name: key.Name, PublicKey: hex.EncodeToString(key.Public), Scopes: key.Scopes.Names(), Limit: key.Limit}
 	if key.Expires != 0 {
 		shown.ExpiresAt = time.UnixMilli(min(key.Expires, lastInstant)).UTC()
 	}

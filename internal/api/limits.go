@@ -74,7 +74,8 @@ func guard(mux, signed *http.ServeMux) http.Handler {
 			unsure(err).write(w)
 			return
 		}
-		if _, pattern := mux.Handler(r); pattern == "" {
+		_, v.route = mux.Handler(r)
+		if v.route == "" {
 			v.temperAstray(noRoute(mux, r)).write(w)
 			return
 		}

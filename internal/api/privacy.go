@@ -100,6 +100,8 @@ func (r *reader) focus(owner, contract string) string {
 // Not even its holder is shown them unasked, since anyone can name a holder.
 func (r *reader) reads(c *accounts.Contract) bool {
 	switch {
+	case r.key.Limit != nil:
+		return r.app == c.Owner && r.key.Limit.Admits(c.ID, c.Template)
 	case !r.narrow:
 		return c.ReadableBy(r.app)
 	case r.named:
@@ -134,7 +136,7 @@ func (r *reader) seesIn(h *hall.Hall, contract string) (allowed bool) {
 
 // owns reports whether the reader is an application that pays on a question, or asked it. That spares the usual reader a look at the hall.
 func (r *reader) owns(owner, asker string) bool {
-	return r.app != "" && (r.app == owner || r.app == asker && record.HolderKey(asker) == nil)
+	return r.app != "" && r.key.Limit == nil && (r.app == owner || r.app == asker && record.HolderKey(asker) == nil)
 }
 
 // seesQuestionIn is [reader.sees] for use inside Read. A holder's key sees what it asked until it is replaced.
@@ -162,6 +164,8 @@ func (r *reader) refusal(h *hall.Hall, contract string) error {
 	switch {
 	case r.seesIn(h, contract):
 		return nil
+	case r.key.Limit != nil:
+		return beyondLimit("path.id", r.identity)
 	case h.Books().Contract(contract) == nil:
 		return refuse(http.StatusNotFound, "path.id", "no contract has the id %q; create it first", contract)
 	case r.app == "":

@@ -22,6 +22,7 @@ type visit struct {
 	http.ResponseWriter
 	server   *server
 	request  *http.Request
+	route    string // the pattern that it matched
 	came     time.Time
 	reached  certificate.Moment // by this node's hall as it came; only of a write
 	cancel   context.CancelFunc // tells the handler that nobody is listening

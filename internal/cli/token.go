@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,6 +27,8 @@ func tokenCommand() *cobra.Command {
 func tokenCreateCommand() *cobra.Command {
 	var scopes []string
 	var life time.Duration
+	var limit client.Limit
+	var limited bool
 	cmd := online(&cobra.Command{
 		Use:     "create NAME",
 		Short:   "Make a token and print it; no node learns it, so it cannot be shown again",
@@ -43,7 +46,13 @@ func tokenCreateCommand() *cobra.Command {
 		if own := account.Key.ExpiresAt; !own.IsZero() && expires.After(own) {
 			expires = own
 		}
-		token, key, err := s.NewToken(ctx, args[0], scopes, expires)
+		var token string
+		var key client.Key
+		if limited {
+			token, key, err = s.NewLimitedToken(ctx, args[0], limit, expires)
+		} else {
+			token, key, err = s.NewToken(ctx, args[0], scopes, expires)
+		}
 		if err != nil {
 			return err
 		}
@@ -54,6 +63,15 @@ func tokenCreateCommand() *cobra.Command {
 	})
 	cmd.Flags().StringSliceVar(&scopes, "scope", []string{"read"}, "what it may do: "+strings.Join(client.AllScopes(), ", "))
 	cmd.Flags().DurationVar(&life, "expires", 90*24*time.Hour, "how long it lasts, if the key that makes it does; 0 for ever")
+	cmd.Flags().StringVar(&limit.Template, "template", "", "let it read only the policies on any version of this template")
+	cmd.Flags().StringVar(&limit.Prefix, "prefix", "", "let it read only the policies whose ids begin so")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		limited = cmd.Flags().Changed("template") || cmd.Flags().Changed("prefix") // An empty one must not give the whole book.
+		if limited && !slices.Equal(scopes, []string{"read"}) {
+			return BadInput(errors.New("a token with --template or --prefix can only read"))
+		}
+		return nil
+	}
 	return cmd
 }
 
@@ -67,8 +85,12 @@ func tokenListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return table(s.printer, each(keys), []string{"NAME", "SCOPES", "EXPIRES", "PUBLIC KEY"}, func(k client.Key) []any {
-			return []any{k.Name, strings.Join(k.Scopes, ","), k.ExpiresAt, k.PublicKey}
+		return table(s.printer, each(keys), []string{"NAME", "SCOPES", "EXPIRES", "PUBLIC KEY", "POLICIES"}, func(k client.Key) []any {
+			policies := "all"
+			if k.Limit != nil {
+				policies = k.Limit.String()
+			}
+			return []any{k.Name, strings.Join(k.Scopes, ","), k.ExpiresAt, k.PublicKey, policies}
 		})
 	})
 }

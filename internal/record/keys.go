@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/hex"
 	"encoding/json"
@@ -15,6 +16,30 @@ type Key struct {
 	Public  ed25519.PublicKey `json:"public"`
 	Scopes  Scopes            `json:"scopes"`
 	Expires int64             `json:"expires,omitempty"` // in Unix milliseconds; 0 for never
+	Limit   *Limit            `json:"limit,omitempty"`
+}
+
+// A Limit keeps a key to some of its application's own policies. Such a key has no scope but [ScopeRead].
+type Limit struct {
+	Template string `json:"template,omitempty" maxLength:"128" doc:"Only policies that are now on a version of the template with this name."`
+	Prefix   string `json:"prefix,omitempty" maxLength:"128" doc:"Only policies whose ids begin so."`
+}
+
+// Admits reports whether a policy is within the limit, given its template as NAME or NAME@VERSION.
+func (l *Limit) Admits(id, template string) bool {
+	name, _, _ := strings.Cut(template, "@")
+	return strings.HasPrefix(id, l.Prefix) && name == cmp.Or(l.Template, name)
+}
+
+func (l *Limit) String() string {
+	var parts []string
+	if l.Template != "" {
+		parts = append(parts, "on "+l.Template)
+	}
+	if l.Prefix != "" {
+		parts = append(parts, "whose ids begin with "+l.Prefix)
+	}
+	return strings.Join(parts, " ")
 }
 
 // Scopes are a set of things that a key may do. In JSON they are a list of names.

@@ -257,7 +257,8 @@ export class Office {
 
   /** Lets another key sign too. It can have no more scopes, and no longer a life, than the client's own. */
   async addKey(key: api.Key, options?: CallOptions): Promise<void> {
-    onlyMembers(key, "name", "public_key", "scopes", "expires_at");
+    onlyMembers(key, "name", "public_key", "scopes", "expires_at", "limit");
+    onlyMembers(key.limit ?? {}, "template", "prefix");
     const expires = key.expires_at == null ? undefined : Date.parse(key.expires_at);
     // On the log, 0 is never.
     if (Number.isNaN(expires) || expires === 0) throw new TypeError("expires_at is a time, like 2027-01-31T00:00:00Z");
@@ -266,6 +267,9 @@ export class Office {
       public: base64.encode(hex.decode(key.public_key)),
       scopes: allScopes.filter((scope) => key.scopes.includes(scope)),
       expires,
+      limit: key.limit
+        ? { template: key.limit.template || undefined, prefix: key.limit.prefix || undefined }
+        : undefined,
     });
     await this.#session.acknowledge(
       { kind: "add_key", key: crypto.randomUUID(), body: signed },

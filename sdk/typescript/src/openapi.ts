@@ -1719,6 +1719,8 @@ export interface components {
              * @description Absent if it never does.
              */
             expires_at?: string | null;
+            /** @description Keeps it to some of your own policies, with their questions and events. Its only scope must be read. */
+            limit?: components["schemas"]["Limit"];
             /** @description For people, and for the access log. */
             name?: string | null;
             /** @description Ed25519, in hexadecimal. */
@@ -1728,6 +1730,12 @@ export interface components {
         };
         KeyList: {
             keys: components["schemas"]["Key"][] | null;
+        };
+        Limit: {
+            /** @description Only policies whose ids begin so. */
+            prefix?: string | null;
+            /** @description Only policies that are now on a version of the template with this name. */
+            template?: string | null;
         };
         Limits: {
             /** Format: double */

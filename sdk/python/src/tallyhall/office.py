@@ -13,6 +13,7 @@ from .session import Session, part
 from .signing import Kind, compact, generate_key
 
 Scope = Literal["read", "ask", "appeal", "manage"]
+LIMITS = ("template", "prefix")
 
 
 class Office:
@@ -37,7 +38,15 @@ class Office:
     def keys(self) -> list[api.Key]:
         return list(self._session.agreed("/v1/keys")["keys"] or ())
 
-    def add_key(self, public_key: str, scopes: Sequence[Scope], *, name: str = "", expires_at: datetime | None = None) -> Receipt:
+    def add_key(
+        self,
+        public_key: str,
+        scopes: Sequence[Scope],
+        *,
+        name: str = "",
+        expires_at: datetime | None = None,
+        limit: api.Limit | None = None,
+    ) -> Receipt:
         """Lets another key sign too. It can have no more scopes, and no longer a life, than the client's own."""
         named: dict[str, object] = {"name": name} if name else {}
         signed = named | {"public": _base64(public_key), "scopes": [s for s in get_args(Scope) if s in scopes]}
@@ -47,13 +56,19 @@ class Office:
             signed["expires"] = 1000 * int(whole.timestamp())
             if not signed["expires"]:  # On the log, 0 is never.
                 raise ValueError("expires_at has passed")
+        if limit is not None:
+            if limit.keys() - LIMITS:  # No node looks at what is not signed.
+                raise ValueError("a limit has a template, a prefix or both")
+            signed["limit"] = sent["limit"] = {part: limit.get(part) for part in LIMITS if limit.get(part)}
         request = self._session.request(Kind.ADD_KEY, uuid4().hex, body=compact(signed))
         return self._session.acknowledge(request, "/v1/keys", compact(sent))
 
-    def create_token(self, name: str, scopes: Sequence[Scope], *, expires_at: datetime | None = None) -> tuple[str, str]:
+    def create_token(
+        self, name: str, scopes: Sequence[Scope], *, expires_at: datetime | None = None, limit: api.Limit | None = None
+    ) -> tuple[str, str]:
         """Returns a new token, and the public key by which to revoke it. No node learns its secret."""
         secret, public_key = generate_key()
-        self.add_key(public_key, scopes, name=name, expires_at=expires_at)
+        self.add_key(public_key, scopes, name=name, expires_at=expires_at, limit=limit)
         return f"th_{secret}_{self._session.author.app}", public_key
 
     def revoke_key(self, public_key: str) -> Receipt:

@@ -174,15 +174,9 @@ class Keepers(TypedDict):
     keepers: list[Keeper]
 
 
-class Key(TypedDict):
-    expires_at: NotRequired[str | None]
-    name: NotRequired[str | None]
-    public_key: str
-    scopes: list[Literal["read", "ask", "appeal", "manage"]]
-
-
-class KeyList(TypedDict):
-    keys: list[Key] | None
+class Limit(TypedDict):
+    prefix: NotRequired[str | None]
+    template: NotRequired[str | None]
 
 
 class Limits(TypedDict):
@@ -541,13 +535,6 @@ class Windows(TypedDict):
     payer: Window
 
 
-class Account(TypedDict):
-    admin: bool
-    app: str
-    keepers: list[int] | None
-    key: Key
-
-
 class Acknowledgement(TypedDict):
     receipt: Receipt
 
@@ -625,6 +612,18 @@ class Hearing(TypedDict):
     seats: list[Seat] | None
     sure: NotRequired[bool]
     verdict: Literal["open", "passed", "split", "short", "repeated"]
+
+
+class Key(TypedDict):
+    expires_at: NotRequired[str | None]
+    limit: NotRequired[Limit]
+    name: NotRequired[str | None]
+    public_key: str
+    scopes: list[Literal["read", "ask", "appeal", "manage"]]
+
+
+class KeyList(TypedDict):
+    keys: list[Key] | None
 
 
 class NodeStatus(TypedDict):
@@ -838,6 +837,13 @@ class WebhookStatus(TypedDict):
     trouble: NotRequired[WebhookTrouble]
     types: NotRequired[list[str] | None]
     url: str
+
+
+class Account(TypedDict):
+    admin: bool
+    app: str
+    keepers: list[int] | None
+    key: Key
 
 
 class BatchReply(TypedDict):
