@@ -81,7 +81,7 @@ export function entered(
   const window = (opening: Opening) => ({ ...dated(deadline(opening, reading)), appeals_left: opening[2] });
   const latest = Math.max(deadline(payer, reading), deadline(claimant, reading));
   const optional = {
-    ...labelOf(bound, parsed),
+    ...labelOf(bound),
     links,
     metadata: parseSealed(metadata),
     statement_hash: text && hex.encode(text),
@@ -110,9 +110,9 @@ export function entered(
 }
 
 /** A policy's label is its currency, and then its metadata. Either may be absent. */
-export function labelOf([, , , , , label = ""]: Binding, parse: typeof parsed) {
+export function labelOf([, , , , , label = ""]: Binding) {
   const [currency = ""] = label.split("{", 1);
-  const metadata = parse(new TextEncoder().encode(label.slice(currency.length)));
+  const metadata = parseSealed(new TextEncoder().encode(label.slice(currency.length)));
   return { ...(currency ? { currency } : {}), ...(metadata ? { policy_metadata: metadata } : {}) };
 }
 

@@ -468,7 +468,7 @@ test("a dev network is found, and a policy's label is proved", async () => {
   const cover = { from: "2000-01-01T00:00:00Z" };
   await demo.create("port_closure", [{ id: contract, params: terms(), cover, currency: "EUR", metadata }]);
   const { id } = await demo.ask({ contract, key: "labelled" });
-  for (const question of [await demo.get(id), await demo.wait(id)])
+  for (const question of [await demo.get(id), await demo.wait(id, "final")])
     assert.deepEqual([question.currency, question.policy_metadata], ["EUR", metadata]);
   const totals = await demo.totals({ contract });
   assert.deepEqual([totals.paid, totals.currencies], [0, { EUR: { awarded: 100, paid: 100 } }]);
