@@ -174,15 +174,9 @@ class Keepers(TypedDict):
     keepers: list[Keeper]
 
 
-class Key(TypedDict):
-    expires_at: NotRequired[str | None]
-    name: NotRequired[str | None]
-    public_key: str
-    scopes: list[Literal["read", "ask", "appeal", "manage"]]
-
-
-class KeyList(TypedDict):
-    keys: list[Key] | None
+class Limit(TypedDict):
+    prefix: NotRequired[str | None]
+    template: NotRequired[str | None]
 
 
 class Limits(TypedDict):
@@ -222,6 +216,20 @@ Parked = TypedDict(
         "until": NotRequired[str],
     },
 )
+
+
+class Peer(TypedDict):
+    height: NotRequired[int]
+    index: int
+    name: NotRequired[str]
+    operator: str
+    release: NotRequired[str]
+    state: Literal["working", "behind", "unreachable", "other_rules"]
+
+
+class PeerList(TypedDict):
+    at: str
+    peers: list[Peer]
 
 
 class PolicyFilter(TypedDict):
@@ -527,13 +535,6 @@ class Windows(TypedDict):
     payer: Window
 
 
-class Account(TypedDict):
-    admin: bool
-    app: str
-    keepers: list[int] | None
-    key: Key
-
-
 class Acknowledgement(TypedDict):
     receipt: Receipt
 
@@ -613,6 +614,18 @@ class Hearing(TypedDict):
     verdict: Literal["open", "passed", "split", "short", "repeated"]
 
 
+class Key(TypedDict):
+    expires_at: NotRequired[str | None]
+    limit: NotRequired[Limit]
+    name: NotRequired[str | None]
+    public_key: str
+    scopes: list[Literal["read", "ask", "appeal", "manage"]]
+
+
+class KeyList(TypedDict):
+    keys: list[Key] | None
+
+
 class NodeStatus(TypedDict):
     appeal_window_s: float
     caught_up: bool
@@ -633,6 +646,7 @@ class NodeStatus(TypedDict):
     patience_s: float
     public_key: str
     reach: Reach
+    release: NotRequired[str]
     trouble: NotRequired[str]
     validator: int
     validators: int
@@ -823,6 +837,13 @@ class WebhookStatus(TypedDict):
     trouble: NotRequired[WebhookTrouble]
     types: NotRequired[list[str] | None]
     url: str
+
+
+class Account(TypedDict):
+    admin: bool
+    app: str
+    keepers: list[int] | None
+    key: Key
 
 
 class BatchReply(TypedDict):
