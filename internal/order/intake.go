@@ -36,6 +36,14 @@ func (g *gossip) note(p *peer, f frame) (fresh bool, err error) {
 	return g.noteHeld(p, id)
 }
 
+// isShelved reports whether this very frame has been found valid at the open height.
+func (g *gossip) isShelved(f frame) bool {
+	id := g.idOf(f)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.open.seen[id] != nil && g.open.seen[id].shelved
+}
+
 // isTimely reports whether consensus would keep such a message now. The caller holds mu.
 func (g *gossip) isTimely(k kind, at position) bool {
 	return at.height == g.at.height && usable(k, at.round, g.at.round)
@@ -88,6 +96,10 @@ func (g *gossip) admitProposal(p *peer, f frame) (news bool, err error) {
 	at := f.at()
 	if at.height > g.progress.get().height {
 		return false, nil // Its proposer may be of an epoch that this node has yet to learn.
+	}
+	if g.isShelved(f) { // Nearly every peer sends a copy, which needs no second check.
+		_, err := g.note(p, f)
+		return false, err
 	}
 	proposal, err := g.decodeProposal(f)
 	if err != nil {
