@@ -10,4 +10,4 @@ It was a known limit, and testers of the log and of old faults both showed it: 4
 
 **What failed.** The first fix let one answer serve for 3 s, to spare most reads the round trip. OLD21's paused node still served the key.
 
-**Cost.** A8 is narrower: a node that is cut off serves nothing to a key. Each such read waits for a round trip. Readers share the questions, of which a node sends at most 2,000 a second, so among 400 validators a read may wait 0.2 s more. A lying validator can vouch for a node that is behind, but it could as well hand over the log.
+**Cost.** A8 is narrower: a node that is cut off serves nothing to a key. Each such read waits for a round trip. Readers share the questions, of which a node sends at most 2,000 a second, so among 400 validators a read may wait 0.2 s more. That proved too dear, and a network of over 32 now [uses nonces](../fixed-cost.md) while its log moves. A lying validator can vouch for a node that is behind, but it could as well hand over the log.
