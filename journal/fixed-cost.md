@@ -28,12 +28,12 @@ The log's rows are one pair of profiles by `perf`, side by side. The replica's a
 | **all** | **54 to 64** | **40** | **36** | |
 
 In three more pairs the log took 41.4, 36.6 and 38.2 ms before, and 30.4, 25.5 and 29.3 after. The gain in both rows of signatures is that of the package `signatures`.
-The real machines' 90 ms are about one and a half times this table's, since each validator there has two hyperthreads, and their packets pass through tunnels. **By that ratio a block now costs 60 ms, so the aim is missed.**
+The real machines' 90 ms are about one and a half times this table's, since each validator there has two hyperthreads, and their packets pass through tunnels. **By that ratio a block now costs 60 to 65 ms, so the aim is missed.**
 
 ## What each change gained
 
 **Reads no longer poll every validator.** This was the largest find, and no rig had it. A read with credentials must not be served by a node that has missed a revocation, so its node asked all 400 members where they stood, five times a second ([LOG6](bugs/LOG6-a-revoked-token-reads.md)).
-In a profile of five real validators, asking and answering took 6% of the processor, and over half of a machine's 11,400 packets a second. The packets halved in the next run, which had other changes too.
+In a profile of five real validators, asking and answering took 6% of the processor, and probably made half of a machine's 11,400 packets a second. The packets halved in the next run, which had other changes too.
 
 Among over 32 validators, a node with readers now puts a nonce in a batch twice a second, and polls only when none has come back for 2 s. Most readers have waited over 3 s for their answer, and the last nonce already covers them.
 A new reader waits one or two steps, where it waited about 0.2 s. That is the price, and so smaller networks still poll.
@@ -52,7 +52,7 @@ With one core, a hop took 9.1 ms at first, 6.4 after the changes above, and 0.5 
 
 **Several tellers.** With one teller, its machine's troubles were everybody's, and between regions the way by it crossed twice, so votes were flooded there. Now each vote goes to three tellers, or eight between regions.
 
-| 42 logs in virtual time, in two runs each | writes a block | a block, s |
+| 42 logs in virtual time | writes a block | a block, s |
 |---|---:|---|
 | one place, one teller | 77 | 0.238, 0.238 |
 | three tellers | 78 | 0.217 |
@@ -61,12 +61,12 @@ With one core, a hop took 9.1 ms at first, 6.4 after the changes above, and 0.5 
 | eight tellers | 155 | 0.526, 0.536 |
 | and frames that wait for company | 122 | 0.625, 0.556 |
 
-Writes were counted in the first run, which lasted 10 s, and the second lasted 30. The 0.625 had a late tally among its 16 blocks. Processors cost nothing in this rig, so it shows none of the gain from taking the quickest of three machines.
-A lying teller is now among the eight in nearly every round. It can make each node check one false tally, which takes about 20 ms, but cannot keep it from an honest one. Before, it cost a third of the rounds two waits of 0.1 to 0.4 s.
+Writes were counted in the first run, which lasted 10 s, and the second lasted 30. The 0.625 is of only 16 blocks, in some of which votes were flooded. Processors cost nothing in this rig, so it shows none of the gain from taking the quickest of three machines.
+A lying teller is now among the eight in nearly every round. It can make each node check one false tally, which by arithmetic takes 20 ms, but cannot keep it from an honest one. Before, it cost a third of the rounds two waits of 0.1 to 0.4 s.
 
 **Frames wait for company.** The offer of a lane waits 5 ms for the others, and word that a node has the whole block waits for the next packet. The table above has the gain.
 
-**The proposer's seal.** A proposer stopped waiting for shares just as it began to combine them, so its block often lacked the seal, and every node then spent 10 ms on that. It now waits for the seal.
+**The proposer's seal.** A proposer stopped waiting for shares just as it began to combine them, so its block could lack the seal, and every node then spent 10 ms on that. In the real profile that came to about 2 ms a block. It now waits for the seal.
 It also decompresses shares as they come, and multiplies Lagrange's small factors as integers. What is left after the last share fell from 9.2–10.1 ms to 3.2–4.0 (`BenchmarkLastShare`, three runs by turns).
 
 **Small things.** A first round's proposal syncs only the mark. Copies of a proposal are no longer each checked, which took 0.5 ms a block. Idle links are probed every two minutes, which by arithmetic saves 100 packets a second.
@@ -78,4 +78,4 @@ It also decompresses shares as they come, and multiplies Lagrange's small factor
 - **One aggregate signature for the prevotes.** It would save about 3 ms. Consensus would then hold votes that it could neither replay nor pass on.
 - **A mark that is written in place,** with `fdatasync`. A sync took 0.25 ms against 0.27 here, and under 2 ms on the real machines.
 
-**Our wrong guess** was that syncs made the votes slow under load, as they once had. In a trace of a real validator, all four took 9 ms a block. Messages waited for a thread instead.
+**Our wrong guess** was that syncs made the votes slow under load, as they once had. In a trace of a real validator, all four took 8 ms a block. Messages waited for a thread instead.

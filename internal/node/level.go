@@ -11,7 +11,7 @@ import (
 // but takes two packets for each member. Or it can put a nonce in its next batch, which costs nothing and takes a step.
 //
 // So in a large network a node with readers keeps a nonce on its way, and asks the members only when none has come back lately.
-// Among 400, asking for every read made most of a validator's packets: see journal/fixed-cost.md.
+// Among 400, asking for every read made about half of a validator's packets: see journal/fixed-cost.md.
 
 const (
 	// mostPolled is the size of the largest network in which a node always asks the members.
