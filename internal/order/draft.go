@@ -75,9 +75,9 @@ func (d *draft) openLanes() bool {
 	if s == nil || len(hands) == 0 {
 		return false
 	}
-	*s = stream{height: s.height, offers: offers, taps: map[*peer]*tap{}} // An earlier run may have begun another.
+	*s = stream{height: s.height, offers: offers} // An earlier run may have begun another.
 	for _, p := range d.peers {
-		*s.with(p) = tap{joined: hands[p], told: firstParts(lanes).without(hands[p])}
+		*s.with(p) = tap{height: s.height, joined: hands[p], told: firstParts(lanes).without(hands[p])}
 	}
 	d.wakePeers()
 	return true
@@ -204,6 +204,7 @@ func (d *draft) propose() {
 	d.gossip.draft = nil
 	if s := d.openStream(d.at); s != nil {
 		d.keepOutline(s, f)
+		s.tried = true
 	}
 	d.tellMade()
 	d.shelve(newFrame(kindProposal, d.at, encode(d.proposal.ToProto())))

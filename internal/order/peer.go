@@ -28,6 +28,7 @@ type peer struct {
 	served   chan struct{}
 	relays   []chan<- struct{} // each is told once what is now due has been written
 	hurried  bool              // it may be waiting to hear that this node's round has begun
+	taps     [keptStreams]tap
 	distance
 }
 

@@ -36,26 +36,28 @@ type stream struct {
 	height   int64
 	offers   [lanes]frame // of the lanes that this node has joined
 	chunks   [maxChunks]frame
-	taps     map[*peer]*tap
 	outline  outline // nil until it has come
 	outlined time.Time
 	rejoined bool // whether it has asked all its peers for the missing chunks
-	tried    bool // whether the block has been rebuilt, or has proved to be another
+	tried    bool // whether all its chunks have come, and been put together
 }
 
 // A tap is a stream's dealings with one peer.
 type tap struct {
+	height       int64
 	joined, told stripe // the lanes that the peer is to be sent, and those that it need not be offered
 	sent         [maxChunks]bool
 }
 
 func laneOf(chunk int) uint32 { return uint32(chunk % lanes) }
 
-// streams are those of the last height, the open one and the next.
-type streams [3]*stream
+// A node keeps the streams of the last height, the open one and the next.
+const keptStreams = 3
+
+type streams [keptStreams]*stream
 
 func (ss *streams) at(height int64) *stream {
-	if s := ss[height%int64(len(ss))]; s != nil && s.height == height {
+	if s := ss[height%keptStreams]; s != nil && s.height == height {
 		return s
 	}
 	return nil
@@ -67,26 +69,34 @@ func (g *gossip) openStream(at position) *stream {
 		return nil
 	}
 	if g.streams.at(at.height) == nil {
-		g.streams[at.height%int64(len(g.streams))] = &stream{height: at.height, taps: map[*peer]*tap{}}
+		g.streams[at.height%keptStreams] = &stream{height: at.height}
 	}
 	return g.streams.at(at.height)
 }
 
+// with returns a peer's tap. The peer holds it, so a member that calls again and again leaves nothing behind.
 func (s *stream) with(p *peer) *tap {
-	if s.taps[p] == nil {
-		s.taps[p] = &tap{}
+	t := &p.taps[s.height%keptStreams]
+	if t.height != s.height {
+		*t = tap{height: s.height}
 	}
-	return s.taps[p]
+	return t
 }
 
-// passable returns how many of a stream's chunks may be passed on yet. Those for the next height wait until this one's block is here, and
-// then only as many go as an honest proposer sends. So a liar cannot fill the links with junk to make the proposer before it lose its turn.
-func (s *stream) passable(now moment) int {
+// passable returns how many of a stream's chunks may go from a node to a peer, given where each is. Chunks for the next height wait
+// until this one's block is here, and none go once they can be of no use. So a liar cannot fill the links with junk while another's block is on them.
+func (s *stream) passable(now moment, peer position) int {
+	hasVoted := now.step >= cstypes.RoundStepPrevote
+	awaited := now.position == position{height: s.height} && !hasVoted
 	switch {
-	case s.height <= now.height:
+	case peer != position{height: s.height} && peer.height != s.height-1:
+		return 0
+	case s.outline != nil && (s.tried || awaited):
+		return frame(s.outline).number()
+	case awaited:
 		return maxChunks
-	case s.height == now.height+1 && now.step >= cstypes.RoundStepPrevote:
-		return earlyBytes / chunkBytes
+	case now.height == s.height-1 && hasVoted:
+		return earlyBytes / chunkBytes // which is all that an honest proposer sends so early
 	}
 	return 0
 }
@@ -95,7 +105,7 @@ func (s *stream) passable(now moment) int {
 func (g *gossip) untoldOfStreams(p *peer) (frames [][]byte) {
 	now := g.progress.get()
 	for _, s := range g.streams {
-		if s == nil || s.height != p.at.height && s.height-1 != p.at.height || s.passable(now) == 0 {
+		if s == nil || s.passable(now, p.at) == 0 {
 			continue
 		}
 		t := s.with(p)
@@ -104,7 +114,7 @@ func (g *gossip) untoldOfStreams(p *peer) (frames [][]byte) {
 				frames, t.told = append(frames, offer), t.told.with(onePart(uint32(lane)))
 			}
 		}
-		for number, chunk := range s.chunks[:s.passable(now)] {
+		for number, chunk := range s.chunks[:s.passable(now, p.at)] {
 			if chunk != nil && !t.sent[number] && t.joined.has(laneOf(number)) {
 				frames, t.sent[number] = append(frames, chunk), true
 			}
@@ -233,8 +243,8 @@ func (g *gossip) admitChunk(f frame) (news bool, err error) {
 // keepChunk passes a chunk on to those who have joined its lane. The caller holds mu.
 func (g *gossip) keepChunk(s *stream, f frame) {
 	s.chunks[f.number()], g.spreadAt(f.at()).stirred = f, time.Now()
-	for p, t := range s.taps {
-		if t.joined.has(laneOf(f.number())) {
+	for _, p := range g.peers {
+		if s.with(p).joined.has(laneOf(f.number())) {
 			signal(p.wake)
 		}
 	}

@@ -259,6 +259,31 @@ func TestTheNextHeightsStreamWaitsUntilThisHeightsBlockIsHere(t *testing.T) {
 	})
 }
 
+// Otherwise a proposer could keep junk back, and fill the links with it when its own turn is over.
+func TestChunksThatNoBlockCanUseAreNotPassedOn(t *testing.T) {
+	for name, end := range map[string]func(*streamer){
+		"its outline has none of them": func(s *streamer) { s.send(s.peers[0], kindOutline, 0, nil) },
+		"its block came in parts": func(s *streamer) {
+			s.send(s.peers[0], kindOutline, maxChunks-1, nil)
+			s.must(s.show(position{height: 1}, -1, s.id.Hash, appendParts(nil, s.parts)))
+		},
+		"the peer has left its round": func(s *streamer) { s.victim.gossip.onStatus(s.peers[1], statusFrame(moment{position: position{1, 1}})) },
+	} {
+		virtual.RunParallel(t, name, func(t *testing.T) {
+			s := newStreamer(t)
+			s.send(s.peers[0], kindChunk, 1, s.chunks[1])
+			if s.from(s.peers[1], kindJoin, joinFrame(1, firstParts(lanes)).body()); s.kindsSent(s.peers[1])[kindChunk] != 1 {
+				t.Fatal("it passes on nothing to begin with")
+			}
+			end(s)
+			s.hasBlock()
+			if s.send(s.peers[0], kindChunk, 0, []byte("junk")); s.kindsSent(s.peers[1])[kindChunk] > 0 {
+				t.Error("it passes the junk on")
+			}
+		})
+	}
+}
+
 func TestAnOutlineStandsForNoMoreThanItsChunksOrABlock(t *testing.T) {
 	full := bytes.Repeat([]byte("a"), chunkBytes)
 	expand := func(contents []byte) []byte {
@@ -392,7 +417,7 @@ func TestRelaysThatTakeEveryLaneAndSendNothingFailNoRound(t *testing.T) {
 			n.squat(t, liar)
 		}
 		heldUp, first := 0, n.nodes[0].Head()+2
-		for height := first; height < first+20; height++ {
+		for height := first; height < first+uint64(n.roster.size()); height++ {
 			due := n.roster.proposer(int64(height - 1))
 			if b := n.block(0, height); b.Proposer != due && !slices.Contains(liars, due) {
 				t.Errorf("member %d lost its turn at block %d", due, height)
@@ -455,7 +480,7 @@ func TestAProposerThatAnswersFromAnEarlierHeightIsSoonPassedOver(t *testing.T) {
 		behind := n.roster.turns[(slices.Index(n.roster.turns, 0)+1)%n.roster.size()]
 		n.stop(behind)
 		answerRollCalls(t, n.configs[behind])
-		first := n.nodes[0].Head() + 3*uint64(n.roster.size())
+		first := n.nodes[0].Head() + 2*lookahead
 		for height := first; height < first+uint64(n.roster.size()); height++ {
 			if took := n.block(0, height+1).Time.Sub(n.block(0, height).Time); took > longestGathering {
 				t.Errorf("block %d came after %v", height+1, took)
