@@ -72,7 +72,53 @@ The disk is no cause. The kernel and the tunnels take a third of what is used, s
 **The question, written before the run.** Batches now travel ahead of their proposal, seals travel beside the log, a question takes a fifth fewer bytes, and readers no longer poll every member.
 Each was measured in a rig on one machine, and such rigs have been wrong about 400 before. Does the step stay short among 400, and what is then largest?
 
+It did not. [That run](reports/peak-400-seed-120202.json) refused 8% of the questions, and the rest had a p99 of 72 s. Its machines were the worst that we have had: a tenth of them lost over a quarter of their time to their hosts.
+Packets had halved, and a block's bytes now arrived in 0.11 s and not 0.29. But the machines were as busy as before, and the hall had hardly been touched yet.
+
+**Our wrong guess** was that taking the bytes off a block's path would be most of the cure. It only let the blocks run at the pace of the processors. Slow machines then made seats late, late seats were replaced, and a question took 19.8 seats in place of 16.
+In a trace of one validator, applying a question took 160 µs, which is over twice what the benchmark on a quiet machine gives. Four validators share each machine's caches, and its eight cores are hyperthreads.
+
 ## After the hall was made cheaper
 
 **The question, written before the run.** The second run was short of processors. Since then the hall, the signatures and the parsing of pages have become cheaper, and appeals and first hearings begin sooner.
 Does a validator now fit its share of a machine? And do two more threads, which the run turns on and off every ten seconds, shorten the votes on a block?
+
+[That run](reports/peak-400-seed-120203.json) **refused nothing, and had a p99 of 21.0 s.** The table has all three runs. **Each had its own machines, and the third's were the best,** so some of its gain is theirs.
+
+| | before | first changes | cheaper hall | the limit |
+|---|---|---|---|---|
+| refused | 11.6% | 8.0% | none | |
+| p99 wait, of the acknowledged | 85 s | 72 s | **21.0 s** | 13.2 s |
+| typical wait | 45 s | 33 s | 11.4 s | 8.2 s |
+| a step | 1.75 s | 1.40 s | 0.33 s | 0.13 s, an empty block in the third run |
+| the loop's gain | 0.88 | 0.80 | 0.73 | |
+| **A request: typical, and slowest 1%, s** | | | | |
+| to the log, and back with a proof | 9.1, 9.0 | 5.1, 4.5 | 1.1, 1.4 | |
+| hearings | 21.9, 34.0 | 18.8, 41.1 | 4.7, 11.0 | |
+| appeal windows | 5.1, 6.4 | 5.1, 5.2 | 5.0, 5.4 | |
+| appeals | 0.3, 4.2 | 0.2, 2.4 | 0.1, 2.5 | |
+| behind earlier claims on its policy | 5.9, 35.3 | 2.3, 25.0 | 0.6, 3.3 | |
+| **A block: half of the validators, 90%, the last, s** | | | | |
+| waiting for its proposal | 0.66, 0.69, 0.90 | 0.33, 0.36, 0.57 | 0.14, 0.16, 0.25 | |
+| receiving and checking it | 0.29, 0.31, 0.56 | 0.11, 0.13, 0.23 | 0.026, 0.030, 0.033 | |
+| prevotes | 0.24, 0.30, 0.54 | 0.15, 0.17, 0.46 | 0.046, 0.055, 0.12 | |
+| precommits | 0.17, 0.20, 0.65 | 0.11, 0.15, 0.34 | 0.041, 0.054, 0.26 | |
+| from its decision to its duties | 0.73, 1.96, 13.7 | 0.58, 6.2, 13.3 | 0.09, 0.35, 1.1 | |
+| **A machine: half, 90%, the last, in percent** | | | | |
+| computing, in programs | 50, 56, 59 | 49, 56, 62 | 46, 54, 62 | |
+| in the kernel | 23, 24, 26 | 16, 18, 20 | 15, 17, 20 | |
+| stolen by its host | 4, 8, 34 | 9, 26, 58 | 3, 13, 26 | |
+| idle while a task waited for the disk | 0.2, 0.3, 0.3 | 0.3, 0.5, 0.6 | 0.4, 0.5, 0.6 | |
+| idle otherwise, waiting for others | 23, 14, 7 | 23, 10, 5 | 34, 21, 13 | |
+| the tunnels' cores, which is sending | 1.0, 1.1, 1.2 | 0.5, 0.7, 0.9 | 0.5, 0.6, 0.9 | |
+| thousands of packets sent a second | 11.4, 12.4, 14.5 | 5.4, 6.4, 7.0 | 4.0, 4.9, 5.2 | |
+| a validator's cores | 1.12, 1.24, 1.51 | 1.08, 1.24, 1.43 | 1.03, 1.19, 1.42 | |
+| most memory | 5.2 GB | 2.7 GB | 2.1 GB | |
+
+A validator's cores hardly fell, but it now applies five times as many blocks, and ends every question. In both later runs, all eight of the slowest validators were on machines that lost a tenth or more of their time to their hosts.
+
+**What these two runs do not show.** We gave the machines back before the shards had compared their validators' histories, so each report has 400 violations that say only that.
+Every question's record was checked, and neither run had a wrong answer or a wrong payment.
+
+**What is largest now.** In the half minute before the story, the p99 was 15.4 s, with blocks of 0.15 s. In the story it was 21 to 24 s, with blocks of 0.3 s. Over half of such a block is the wait for its proposal, which waits for the halls.
+So the gain is still 0.73, though it now multiplies a much shorter time.
