@@ -28,7 +28,25 @@ The log's rows are one pair of profiles by `perf`, side by side. The replica's a
 | **all** | **54 to 64** | **40** | **36** | |
 
 In three more pairs the log took 41.4, 36.6 and 38.2 ms before, and 30.4, 25.5 and 29.3 after. The gain in both rows of signatures is that of the package `signatures`.
-The real machines' 90 ms are about one and a half times this table's, since each validator there has two hyperthreads, and their packets pass through tunnels. **By that ratio a block now costs 60 to 65 ms, so the aim is missed.**
+
+## Among 400 real validators
+
+These are from profiles of `peak` in its story: five validators before any of this, and ten after all of it. Each is one run, the later had better machines, and both had many other changes. Blocks had about 3 MB before, and 0.7 MB after.
+
+| ms a block | before | after |
+|---|---:|---:|
+| votes' signatures | 16.3 | 5.0 |
+| consensus, apart from the block's bytes | 19.4 | 8.1 |
+| batches' signatures | about 20 | 3.6 |
+| seals and shares | 6.2 | 3.6 |
+| gossip, offers, handshakes and notes | 38 | 6.8 |
+| sockets, with the polls in the first run | 99 | 6.5 |
+| **those, which are mostly fixed** | | **34** |
+| by the byte: chunks, decoding and hashing the block and its batches, and its file | | 17 |
+
+Threads, garbage and the hall add about 10 ms to the 34, going by the rig, which gives **about 45 ms**. A blunter measure is the whole process just after the load had ended, when blocks were all but empty: 0.45 cores at 0.128 s a block, or **57 ms**.
+That includes the last questions and the checker's reads. So the aim of 50 ms is about met, but not clearly. In the run's first five seconds, at 2,000 questions a second, the same measure fell only from 89 ms to 80.
+The two rounds of votes then took 52 ms together, against 66 to 115 in three earlier runs, and a block 0.136 s against 0.145 to 0.18. Such a block now waits mostly for the pace of 100 ms.
 
 ## What each change gained
 
@@ -71,10 +89,15 @@ It also decompresses shares as they come, and multiplies Lagrange's small factor
 
 **Small things.** A first round's proposal syncs only the mark. Copies of a proposal are no longer each checked, which took 0.5 ms a block. Idle links are probed every two minutes, which by arithmetic saves 100 packets a second.
 
+## What did not pay
+
+**Spare threads.** In a trace of a real validator, all three of Go's processors were busy 39% of the time, and a message waited about 5 ms at each node before it was passed on. We expected two more to save 30 ms a block, with long jobs still divided among three.
+One run among 400 had them in every other ten seconds. With and without them, prevotes took 47 and 48 ms, precommits 43 and 40, and parts 25 and 27. So they were left out. The traced run had busier machines than that one.
+
 ## What was not built
 
 - **A tree for tallies.** Sending each only to the peers that did not send this node the proposal would save about ten writes and 200 kB a block. But a flood finds the quickest path each time, and a tree waits for its slowest relay. We reckoned 3 ms of processor against 10 of delay.
-- **Demanding an appeal only once a block has left it out.** Checking demands takes 2% of a validator, and nearly all are for entries that land anyway. But a censor would gain up to a block. Checking them in groups gains little, since about five come at a time.
+- **Demanding an appeal only once a block has left it out.** Checking demands takes 1 to 2% of a validator, and nearly all are for entries that land anyway. But a censor would gain up to a block. Checking them in groups gains little, since about five come at a time.
 - **One aggregate signature for the prevotes.** It would save about 3 ms. Consensus would then hold votes that it could neither replay nor pass on.
 - **A mark that is written in place,** with `fdatasync`. A sync took 0.25 ms against 0.27 here, and under 2 ms on the real machines.
 
