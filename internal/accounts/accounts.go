@@ -60,9 +60,10 @@ type Books struct {
 	ownShelf    *table // nil if the host has one
 	recent      recent
 	ahead       ahead
-	visit       visit    // of the request that is being taken
-	scratch     []byte   // for what is being encoded
-	lastParties []string // see [Books.compact]
+	visit       visit                 // of the request that is being taken
+	scratch     []byte                // for what is being encoded
+	lastParties []string              // see [Books.compact]
+	worksheets  map[string]*worksheet // by owner
 
 	validators int // in this epoch
 	carried    map[batchID]bool
@@ -85,6 +86,9 @@ type state struct {
 	Emergency emergency
 	Retired   map[string]bool `cbor:",omitempty"` // templates
 
+	Reckonings map[string][]reckoning `cbor:",omitempty"` // each owner's line of dear claims
+	TurnsOwed  time.Duration          `cbor:",omitempty"` // a debt against [takingTurns]
+
 	Unsettled []string                           // applications that have had reports of tokens, or long votes, oldest first
 	Reported  map[record.Validator]record.Tokens // all that each says it has spent
 }
@@ -92,7 +96,7 @@ type state struct {
 // New returns the books of a network on whose log nothing has happened yet.
 func New(settings Settings, host Host) *Books {
 	b := &Books{host: host, recent: recent{byID: map[string]*decoded{}, shortcut: shortcut{nil}}, carried: map[batchID]bool{}, probed: map[record.Validator]time.Duration{}}
-	b.listed = map[record.Validator]int{}
+	b.listed, b.worksheets = map[record.Validator]int{}, map[string]*worksheet{}
 	b.state = state{Accounts: map[string]*account{}, Queues: map[string]queue{}, NextDue: never, Emergency: newEmergency(), Reported: map[record.Validator]record.Tokens{}}
 	if host.Shelf == nil {
 		b.ownShelf = newTable()
@@ -147,5 +151,6 @@ func (b *Books) Begin(now Now, questions Questions) {
 	b.forgetBatches()
 	b.forgetVotes()
 	b.settleAccounts()
+	b.dismissAbsent()
 	b.workThroughAgenda(questions, elapsed)
 }

@@ -15,13 +15,9 @@ import (
 //
 // A vaguely dated loss gives no place to cut at. So the watch halves a stretch that holds one, until it has that loss alone.
 
-const (
-	// mostSifting bounds the ledger's steps in finding stretches that need no claim, which can grow as the square of
-	// its entries. The rest are then all asked about, so a heavy ledger costs its owner claims, and its holder nothing.
-	mostSifting = 200_000
-	// pairWork is the price of holding one cut against one known loss.
-	pairWork = 10 * time.Nanosecond
-)
+// mostSifting bounds the ledger's steps in finding losses and stretches that need no claim, which can grow as the square
+// of its entries. The rest are then all asked about, so a heavy ledger costs its owner claims, and its holder nothing.
+const mostSifting = 200_000
 
 // stretches are spans of beginnings, in order. Each is all under the same terms.
 type stretches []contract.Span
@@ -119,11 +115,11 @@ func (b *Books) lookBehind(c *Contract, ask *Ask, answer contract.Answer, p *pro
 
 	known := o.Near(hidden.First, hidden.Last)
 	now, cuts := asCase.LastBeginningBy(time.UnixMilli(b.Now.Unix)), o.cuts(template, hidden, began, known)
-	p.work += time.Duration(len(cuts)*len(known)) * pairWork
+	p.work += time.Duration(len(cuts)+len(known)) * stepWork
 	p.asCase, p.sought = asCase, contract.Span{First: min(began.First, now), Last: min(began.First, now)}
 	for i := 0; i+1 < len(cuts); i++ {
 		s := contract.Span{First: cuts[i], Last: cuts[i+1] - 1}
-		if greatest.Lo, greatest.Hi = s.First, s.First; o.Steps() < mostSifting && !slices.ContainsFunc(o.EntriesOf(greatest), o.mayBeHidden) {
+		if greatest.Lo, greatest.Hi = s.First, s.First; o.surelyHas(greatest) {
 			continue
 		}
 		if s.First <= now {
@@ -148,9 +144,14 @@ func (o *outlook) cuts(template *contract.Template, hidden contract.Hidden, find
 			cuts = append(cuts, midnight)
 		}
 	}
+	earliest := make([]int64, len(known)+1) // the first beginning of the known losses from each on
+	earliest[len(known)] = never
+	for i, e := range slices.Backward(known) {
+		earliest[i] = min(e.Lo, earliest[i+1])
+	}
 	for _, e := range known {
 		for _, edge := range []int64{e.Lo - o.within, e.Hi + o.within + 1} { // Its hours may begin or end within another's tolerance.
-			if slices.ContainsFunc(known, func(other ledger.Entry) bool { return other.Lo-o.tolerance < edge && edge <= other.Hi+o.tolerance }) {
+			if earliest[firstToReach(known, edge-o.tolerance)] < edge+o.tolerance {
 				cuts = append(cuts, edge)
 			}
 		}
@@ -170,6 +171,20 @@ func (o *outlook) cuts(template *contract.Template, hidden contract.Hidden, find
 	return slices.Compact(cuts)
 }
 
+// firstToReach returns the index of the first entry that lasts until some beginning. They are in order of their ends.
+func firstToReach(known []ledger.Entry, began int64) int {
+	i, _ := slices.BinarySearchFunc(known, began, func(e ledger.Entry, began int64) int { return cmp.Compare(e.Hi, began) })
+	return i
+}
+
+// surelyHas reports whether a loss at the start of a stretch is known not to be hidden, within the steps that are left for sifting.
+func (o *outlook) surelyHas(loss ledger.Finding) (isKnown bool) {
+	if left := mostSifting - o.Steps(); left > 0 {
+		o.Within(left, func() { isKnown = !slices.ContainsFunc(o.EntriesOf(loss), o.mayBeHidden) })
+	}
+	return isKnown
+}
+
 // mayBeHidden takes an entry for a loss at the start of a stretch. A question about a known loss's own time would only find
 // that loss again, unless it is dated so vaguely that others may be dated within it.
 func (o *outlook) mayBeHidden(e ledger.Entry) bool {
@@ -183,10 +198,8 @@ func (o *outlook) mayBeHidden(e ledger.Entry) bool {
 // where the hours of a known loss are over, since a new loss would then be paid in full.
 func (o *outlook) freshStarts(s contract.Span, known []ledger.Entry) []int64 {
 	starts := []int64{s.First}
-	for _, e := range known {
-		if over := e.Hi + o.within + 1; s.First < over && over <= s.Last {
-			starts = append(starts, over)
-		}
+	for _, e := range known[firstToReach(known, s.First-o.within):firstToReach(known, s.Last-o.within)] {
+		starts = append(starts, e.Hi+o.within+1)
 	}
 	return starts
 }

@@ -82,3 +82,36 @@ func BenchmarkAHoldersPoliciesAmongAMillion(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkAClaimThatAwardsNothing is on a policy that has been paid for one loss. "whole" also takes the request, with no signature to check.
+func BenchmarkAClaimThatAwardsNothing(b *testing.B) {
+	s := bareStage(b)
+	s.host.Signed = func(*record.Request, ed25519.PublicKey) bool { return true }
+	s.books = accounts.New(s.settings, s.host)
+	s.want(taken, s.request("insurer", record.Publish, "", closure))
+	s.create("p", "")
+	s.pass(30 * day)
+	s.pays(100, "p", day, 60)
+	open := s.ask("p")
+	found, request := ruled(open, closed(open, day, 10)), asks("insurer", "p", "{}")
+	b.Run("settling", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			s.books.Rule(open, found)
+			must(s.books.Settle(open, found))
+		}
+	})
+	b.Run("whole", func(b *testing.B) {
+		b.ReportAllocs()
+		for b.Loop() {
+			s.keys++
+			s.pass(time.Millisecond)
+			s.carry(0, request(s.keys))
+			ask := s.drain()[0]
+			s.books.Rule(ask, found)
+			must(s.books.Settle(ask, found))
+			s.books.Ended(ask)
+			delete(s.asked, ask.ID)
+		}
+	})
+}

@@ -61,9 +61,10 @@ func (b *Books) paysByThePiece(c *Contract) bool {
 }
 
 func (b *Books) stormsOf(policy string) ledger.Shelf {
+	shelf := b.host.Shelf // A paused task must not keep books alive that a restore has replaced.
 	return func(from int64) iter.Seq2[int64, func() *ledger.Storm] {
 		return func(yield func(int64, func() *ledger.Storm) bool) {
-			for key, value := range shelving.Under(b.host.Shelf, stormSection.key(policy), appendTime(nil, from)) {
+			for key, value := range shelving.Under(shelf, stormSection.key(policy), appendTime(nil, from)) {
 				if end, _ := cutTime(key); !yield(end, func() *ledger.Storm { return shelving.Decode[ledger.Storm](value) }) {
 					return
 				}

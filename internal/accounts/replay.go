@@ -98,11 +98,16 @@ func (r *Replay) Ask(ask *Ask, draft *contract.Draft, args []byte, at time.Time)
 	return err
 }
 
-// Settle is [Books.Rule] and then [Books.Settle], as when an answer becomes final.
+// Settle is [Books.Rule] and then [Books.Settle], as when an answer becomes final. A dear claim has all its turns at once.
 func (r *Replay) Settle(ask *Ask, found contract.Ruled) (contract.Ruling, Settlement, error) {
 	ruling := r.books.Rule(ask, found)
-	settled, err := r.books.Settle(ask, found)
-	return ruling, settled, err
+	for {
+		settled, err := r.books.Settle(ask, found)
+		if settled.Wait == 0 {
+			return ruling, settled, err
+		}
+		r.books.Now.Clock += settled.Wait
+	}
 }
 
 // IsSteady is [contract.Terms.IsSteady] for every period of the policy, all of which have the same terms.

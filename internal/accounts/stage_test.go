@@ -234,7 +234,20 @@ func (s *stage) settle(ask *accounts.Ask, began time.Duration, hours float64) ac
 }
 
 func (s *stage) settleOn(ask *accounts.Ask, answer contract.Answer) (accounts.Settlement, error) {
-	return s.books.Settle(ask, ruled(ask, answer))
+	return s.settleInTurns(ask, ruled(ask, answer))
+}
+
+// settleInTurns begins a block for each turn that a claim needs. The Work that it returns is that of the dearest block.
+func (s *stage) settleInTurns(ask *accounts.Ask, found contract.Ruled) (accounts.Settlement, error) {
+	var dearest time.Duration
+	for {
+		settled, err := s.books.Settle(ask, found)
+		if dearest = max(dearest, settled.Work); settled.Wait == 0 {
+			settled.Work = dearest
+			return settled, err
+		}
+		s.pass(settled.Wait)
+	}
 }
 
 // ruled returns what an answer comes to, if every site gives it.

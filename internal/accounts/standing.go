@@ -33,13 +33,19 @@ func (b *Books) outlookOf(c *Contract, around contract.Span) *outlook {
 	in := b.Template(c.Template).parsed.IncidentAt(0)
 	o := &outlook{Ledger: b.ledgerOf(c), within: in.Within, tolerance: in.Tolerance, rows: 1}
 	reach := in.Reach() + int64(contract.HidesFor/time.Second) // Answers are in the order of their first moments, and some are a month wide.
+	var rest []ledger.Entry                                    // Each that is entered by itself takes a pass over its storm.
 	for key, value := range shelving.Under(b.host.Shelf, standingSection.key(c.ID), appendTime(nil, around.First-reach)) {
 		if began, _ := cutTime(key); began > around.Last+in.Reach() {
 			break
 		}
-		o.Suppose(shelving.Decode[standing](value).Entries)
+		if entries := shelving.Decode[standing](value).Entries; o.Steps() < mostSifting {
+			o.Suppose(entries)
+		} else {
+			rest = append(rest, entries...)
+		}
 		o.rows++
 	}
+	o.SupposeAll(rest)
 	return o
 }
 
@@ -60,9 +66,17 @@ func (o *outlook) lacks(e ledger.Entry) bool {
 	return !o.has(e, func(known ledger.Entry) bool { return known.Lo >= e.Lo-o.tolerance && known.Hi <= e.Hi+o.tolerance })
 }
 
-// wants reports whether a loss is worth a claim: it is new, even if it pays nothing yet, or it would be paid. That enters the loss.
+// wants reports whether a loss is worth a claim: it is new, even if it pays nothing yet, or it would be paid. That uses the outlook up.
+// Where the ledger is too heavy to tell, it errs toward a claim, whose sum is then worked out in turns.
 func (o *outlook) wants(loss ledger.Finding) bool {
-	return slices.ContainsFunc(o.EntriesOf(loss), o.lacks) || o.Claim(loss).Paid > 0
+	mayPay, pays := true, false
+	isSure := o.Within(mostSifting, func() {
+		if pays = slices.ContainsFunc(o.EntriesOf(loss), o.lacks); !pays {
+			mayPay = o.Carried != nil || len(o.Lacks(loss)) > 0 // Only an upgrade leaves a policy owed more than it has paid.
+			pays = o.Claim(loss).Paid > 0
+		}
+	})
+	return pays || !isSure && mayPay
 }
 
 // IsWatched reports whether a policy asks for a watch.

@@ -70,7 +70,7 @@ func (n *newsroom) answer(ask *accounts.Ask, a contract.Answer) {
 	}
 	found := ruled(ask, a)
 	n.books.Stands(ask, found)
-	n.claims, n.paid = n.claims+1, n.paid+must(n.books.Settle(ask, found)).Paid
+	n.claims, n.paid = n.claims+1, n.paid+must(n.settleInTurns(ask, found)).Paid
 	n.books.Fell(ask, found.Began.First)
 }
 

@@ -252,6 +252,8 @@ func (w *world) Rule(_ *certificate.Question, _ *contract.Case, found contract.R
 
 func (w *world) InDoubt(string, *contract.Case, contract.Ruled) bool { return false }
 
+func (w *world) IsSettling(*certificate.Question) bool { return false }
+
 func (w *world) Settle(_ *certificate.Question, _ *contract.Case, found contract.Ruled) (kernel.Settlement, error) {
 	return kernel.Settlement{Paid: found.Ruling.Award}, nil
 }

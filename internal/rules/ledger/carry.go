@@ -47,9 +47,9 @@ func (l *Ledger) hasSurplusBefore(began int64) bool {
 func (l *Ledger) wouldAdd(entries []Entry) bool {
 	trial := *l
 	trial.Parts, trial.held, trial.stored = slices.Clone(l.Parts), slices.Clone(l.held), maps.Clone(l.stored)
+	defer func() { l.steps = trial.steps }()
 	trial.Suppose(slices.Clone(entries))
-	l.steps = trial.steps
-	return trial.Owed > l.Owed
+	return trial.hasSupposed && trial.owedWith(0, 0) > l.Owed
 }
 
 func (l *Ledger) forgive() {
@@ -63,7 +63,7 @@ func (l *Ledger) forgive() {
 		}
 	}
 	l.Carried, l.terms = forgiven, forgiven.cut(l.terms)
-	l.Owed = l.owedWith(0, 0)
+	l.sumUp()
 	l.Paid = min(l.Paid, l.Owed)
 }
 

@@ -24,7 +24,7 @@ func (l *Ledger) EntriesOf(f Finding) (entries []Entry) {
 	add := func(e Entry, values map[int]Value) {
 		var isAwarded bool
 		e.Value, isAwarded = l.leastValue(values, e.First, e.Last)
-		l.steps += len(entries) + e.Last - e.First
+		l.spend(len(entries) + e.Last - e.First)
 		if isAwarded && !isCovered(e, entries) {
 			entries = append(slices.DeleteFunc(entries, e.covers), e)
 		}

@@ -11,6 +11,7 @@ type Ledger struct {
 	Account
 	chooser
 	storms
+	hasSupposed bool // some entries that Paid and Owed do not yet allow for
 }
 
 // An Account is what a ledger keeps beside its storms. Only Paid and Carried are facts. The rest follows from the entries.
@@ -21,6 +22,9 @@ type Account struct {
 	Longest    int    // the most entries that a storm has had
 	Entries    int    // in all its storms
 	Carried    *carried
+	Latest     int   // the last version that any entry has
+	Period     int   // that the sum had reached,
+	Used       int64 // and what a further loss would find used of that period's limit, by the choice that suits it best
 }
 
 // A part sums up the storms that begin under one version.
@@ -58,6 +62,9 @@ func Open(terms []Terms, hours int64, account Account, shelf Shelf) *Ledger {
 
 // Steps counts the work that the ledger has done since it was opened. A step is a look at one entry or one choice.
 func (l *Ledger) Steps() int { return l.steps }
+
+// Terms returns those that it pays by.
+func (l *Ledger) Terms() []Terms { return l.terms }
 
 // Weight is the most entries that one claim may have to go through.
 func (a *Account) Weight() int { return a.Longest + a.Mixed() }
@@ -98,7 +105,7 @@ func (l *Ledger) Claim(f Finding) Payment {
 	p := Payment{Before: l.Paid, Worth: most.Worth}
 	if entries = l.lacking(entries); len(entries) > 0 {
 		p.Due, p.IsNew = min(l.enter(entries), most.Award), true
-		l.Owed = l.owedWith(0, 0)
+		l.sumUp()
 	}
 	p.Owed, p.InDoubt = l.Owed, hoped > l.Owed-owed || f.Throughout != nil // A later edition may give it more.
 	p.Paid = max(min(l.Owed-l.Paid, most.Worth), 0)
@@ -109,7 +116,11 @@ func (l *Ledger) Claim(f Finding) Payment {
 // prepareFor readies the ledger for a loss that began at some time. What is owed is worked out
 // again, since a policy that the rules no longer take may have been given other limits in a move.
 func (l *Ledger) prepareFor(began int64) {
-	l.Owed = l.owedWith(0, 0)
+	before := l.Owed
+	l.sumUp()
+	if l.hasSupposed {
+		l.Paid, l.hasSupposed = plus(l.Paid, l.Owed-before), false
+	}
 	if l.hasSurplusBefore(began) {
 		l.forgive()
 	}
@@ -121,13 +132,32 @@ func (v Value) orMore(o Value) Value {
 
 // Left returns what one more loss under a version would add, however great it was, if it began apart from all others.
 // It forgives a surplus as that loss would, so the ledger must not be stored afterward.
+// Any reader may ask this, so for the latest terms it goes by the account, and reads no storm.
 func (l *Ledger) Left(version int) int64 {
-	l.prepareFor(NoLimit)
-	return l.owedWith(version, NoLimit) - l.Owed
+	terms := l.terms[version]
+	if version < l.Latest || terms.Limit > NoLimit-terms.Deductible || l.hasSurplusBefore(NoLimit) {
+		l.prepareFor(NoLimit)
+		return l.owedWith(version, NoLimit) - l.Owed
+	}
+	if terms.Period == l.Period {
+		terms.Limit = max(terms.Limit-l.Used, 0)
+	}
+	return min(terms.Limit, NoLimit-l.Owed)
+}
+
+// sumUp works out what is owed, and what [Ledger.Left] needs.
+func (l *Ledger) sumUp() {
+	tallies := l.talliesWith(0, 0)
+	l.Owed, l.Period, l.Used = best(tallies), tallies[0].period, NoLimit
+	for _, t := range tallies {
+		l.Used = min(l.Used, plus(t.paid, l.Owed-t.total))
+	}
 }
 
 // owedWith is [Owed] of all the entries, and of one more loss under some version that is apart from them all.
-func (l *Ledger) owedWith(version int, worth int64) int64 {
+func (l *Ledger) owedWith(version int, worth int64) int64 { return best(l.talliesWith(version, worth)) }
+
+func (l *Ledger) talliesWith(version int, worth int64) []tally {
 	tallies := []tally{{}}
 	for v := range max(len(l.Parts), version+1) {
 		var p part
@@ -144,11 +174,14 @@ func (l *Ledger) owedWith(version int, worth int64) int64 {
 			tallies = l.advance(tallies, l.stormsNear(p.MixedEnd, p.MixedEnd)[0].Entries)
 		}
 	}
-	return best(tallies)
+	return tallies
 }
 
 // enter joins some entries, which overlap, with the storms near them. It returns what that adds to the awards.
-func (l *Ledger) enter(entries []Entry) (due int64) {
+func (l *Ledger) enter(entries []Entry) (due int64) { return l.join(entries, entries) }
+
+// join makes one storm of some entries and all that are near or between them. It drops the old entries that any of covering covers.
+func (l *Ledger) join(entries, covering []Entry) (due int64) {
 	hull := hullOf(entries)
 	near := l.stormsNear(hull.Lo, hull.Hi)
 	var all []Entry
@@ -157,8 +190,11 @@ func (l *Ledger) enter(entries []Entry) (due int64) {
 		l.count(s, -1)
 		all, awarded = append(all, s.Entries...), plus(awarded, s.Hull.Value.Award)
 	}
-	l.steps += len(all) * len(entries)
-	all = append(slices.DeleteFunc(all, func(x Entry) bool { return isCovered(x, entries) }), entries...)
+	all = slices.DeleteFunc(all, func(x Entry) bool {
+		l.spend(len(covering))
+		return isCovered(x, covering)
+	})
+	all = append(all, entries...)
 	slices.SortStableFunc(all, byEnd)
 	joined := &Storm{Hull: hullOf(all), Entries: all}
 	for _, s := range near { // It keeps the time of an entry that has been dropped, so that storms only ever grow.
@@ -176,7 +212,7 @@ func (l *Ledger) count(s *Storm, sign int) {
 	for len(l.Parts) <= s.Hull.First {
 		l.Parts = append(l.Parts, part{})
 	}
-	l.Entries += sign * len(s.Entries)
+	l.Entries, l.Latest = l.Entries+sign*len(s.Entries), max(l.Latest, s.Hull.Last)
 	if p := &l.Parts[s.Hull.First]; s.Hull.First == s.Hull.Last {
 		p.Plain.add(int64(sign) * s.Hull.Value.Worth)
 	} else {
@@ -190,8 +226,8 @@ func (l *Ledger) mostApart(entries []Entry) Value {
 	for i, e := range entries {
 		before := after[apartFrom(e, entries[:i], l.hours)]
 		after[i+1] = after[i].orMore(Value{Award: plus(before.Award, e.Value.Award), Worth: plus(before.Worth, e.Value.Worth)})
+		l.spend(1)
 	}
-	l.steps += len(entries)
 	return after[len(entries)]
 }
 

@@ -4,7 +4,7 @@
 // A further loss only adds choices, so that sum never falls, and it does not depend on the order of the claims.
 // A claim is paid that sum, less all that the policy has paid. Nothing records which incident has had which money.
 //
-// This file is the rule. The others only get the same sum with less work, and carry it over an upgrade.
+// This file is the rule. The others only get the same sum with less work or in parts, and carry it over an upgrade.
 // The package imports nothing of ours. All times are beginnings, in seconds, and nothing depends on how wide a span is.
 package ledger
 
@@ -95,21 +95,32 @@ func (t tally) beats(o tally) bool {
 type chooser struct {
 	terms []Terms
 	hours int64
-	steps int
+	meter
 }
 
 // advance returns the tallies that are worth keeping after some entries, which are in order of their ends.
 // There is one, unless the entries reach across a renewal.
 func (c *chooser) advance(from []tally, entries []Entry) []tally {
 	after := append(make([][]tally, 0, len(entries)+1), from)
+	follows, followers := make([]int, len(entries)), make([]int, len(entries))
 	for i, e := range entries {
-		before := after[apartFrom(e, entries[:i], c.hours)]
+		follows[i] = apartFrom(e, entries[:i], c.hours)
+		followers[follows[i]]++
+	}
+	for i, e := range entries {
+		before := after[follows[i]]
 		all := append(make([]tally, 0, len(after[i])+len(before)), after[i]...)
 		for _, t := range before {
 			all = append(all, t.with(e, c.terms))
 		}
-		c.steps += len(all) + len(before)*(e.Last-e.First)
+		c.spend(len(all) + len(before)*(e.Last-e.First))
 		after = append(after, unbeaten(all))
+		followers[follows[i]]--
+		for _, j := range [...]int{follows[i], i} { // To keep those that no later entry needs would take memory for every step.
+			if followers[j] == 0 {
+				after[j] = nil
+			}
+		}
 	}
 	return after[len(entries)]
 }

@@ -27,7 +27,7 @@ type storms struct {
 // Near returns the entries that may have begun within the hours of some time.
 func (l *Ledger) Near(lo, hi int64) (entries []Entry) {
 	for _, s := range l.stormsNear(lo, hi) {
-		l.steps += len(s.Entries)
+		l.spend(len(s.Entries))
 		for _, e := range s.Entries {
 			if e.Hi+l.hours >= lo && e.Lo-l.hours <= hi {
 				entries = append(entries, e)
@@ -52,15 +52,30 @@ func (l *Ledger) read(lo, hi int64) {
 	if l.stored == nil {
 		l.stored = map[int64]*Storm{}
 	}
-	for end, storm := range l.shelf(lo) {
-		if l.stored[end] == nil {
-			l.take(storm())
-		}
-		if end >= hi {
-			break
-		}
+	for from := lo; from <= hi; {
+		var steps int
+		from, steps = l.readSome(from, hi)
+		l.spend(steps)
 	}
 	l.known = [2]int64{lo, hi}
+}
+
+const (
+	stormSteps  = 8    // to find a storm on the shelf, beside one for each entry that is read
+	stepsInLook = 4096 // after which a look at the shelf ends, since the work cannot pause within one
+)
+
+// readSome makes one look at the shelf. It returns where the next must begin, which is after hi if none is needed.
+func (l *Ledger) readSome(from, hi int64) (next int64, steps int) {
+	for end, storm := range l.shelf(from) {
+		if steps += stormSteps; l.stored[end] == nil {
+			steps += l.take(storm())
+		}
+		if end >= hi || steps >= stepsInLook {
+			return end + 1, steps
+		}
+	}
+	return hi + 1, steps
 }
 
 func (s *storms) firstFrom(hi int64) int {
@@ -68,9 +83,10 @@ func (s *storms) firstFrom(hi int64) int {
 }
 
 // take holds a storm that has been read from the shelf.
-func (l *Ledger) take(read *Storm) {
-	l.stored[read.Hull.Hi], l.steps = read, l.steps+len(read.Entries)
-	l.held = slices.Insert(l.held, l.firstFrom(read.Hull.Hi), read)
+func (s *storms) take(read *Storm) (entries int) {
+	s.stored[read.Hull.Hi] = read
+	s.held = slices.Insert(s.held, s.firstFrom(read.Hull.Hi), read)
+	return len(read.Entries)
 }
 
 // replace puts a storm in the place of those that it has taken in.

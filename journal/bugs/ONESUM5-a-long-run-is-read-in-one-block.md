@@ -1,0 +1,3 @@
+# ONESUM5: x
+
+**Open.**
