@@ -105,7 +105,7 @@ func NewInspector(network record.Network, genesis *home.Genesis) *Inspector {
 	passed, _ := lru.New[signature, pass](recentEntries) // fails only for a size below 1
 	keys, _ := lru.New[signer, ed25519.PublicKey](recentSigners)
 	in := &Inspector{network: network, passed: passed, keys: keys}
-	in.responses.offered = map[record.Validator]uint64{}
+	in.responses.offered, in.responses.expected = map[record.Validator]uint64{}, map[record.Validator]uint64{}
 	in.ahead.Store(begun(genesis.Epoch(network), nil, 0))
 	in.signedFor.Store(&network)
 	return in

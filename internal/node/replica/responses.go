@@ -1,12 +1,17 @@
 package replica
 
 import (
+	"maps"
 	"sync"
 
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
+
+// keepingUp is for how many blocks a validator is expected to respond, once it has done so in time. One would not do: a block
+// whose proposer did not wait holds only the stragglers, and the next proposer would then wait for the very last of them.
+const keepingUp = 3
 
 // Every validator responds to a block that needs a seal, with its share and its
 // reveals. A response that just misses the next block costs its ballots a whole
@@ -16,7 +21,7 @@ import (
 type responses struct {
 	mu       sync.Mutex
 	offered  map[record.Validator]uint64 // the highest block that each has responded to, as this node has heard
-	expected map[record.Validator]bool   // those that were keeping up in the last block inspected
+	expected map[record.Validator]uint64 // those that are keeping up, and the last block that showed it
 	needless uint64                      // the last block applied that needed no seal
 }
 
@@ -31,10 +36,10 @@ func (r *responses) onOffer(batch *record.Batch) {
 func (r *responses) onBlock(b *Block) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.expected = map[record.Validator]bool{}
+	maps.DeleteFunc(r.expected, func(_ record.Validator, shown uint64) bool { return shown+keepingUp <= b.Height })
 	for _, batch := range b.Batches {
 		if len(batch.Shares) > 0 && batch.Height+2 >= b.Height {
-			r.expected[batch.From], r.offered[batch.From] = true, max(r.offered[batch.From], batch.Height)
+			r.expected[batch.From], r.offered[batch.From] = b.Height, max(r.offered[batch.From], batch.Height)
 		}
 	}
 }
