@@ -4,31 +4,32 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/lab/report"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/scenarios"
 )
 
 func TestAClosedLoopMakesBlocksGrowWithWhatTheirBytesCost(t *testing.T) {
-	run := func(changes string) (gain, step float64) {
+	run := func(changes string) (gain, step, lastStep float64) {
 		s := must(parse(string(scenarios.Source("peak"))).With(scenario.Overrides{Validators: 16}))
 		s.Duration, s.Stories = 30*time.Second, nil
 		r := must(Run(t.Context(), s, Options{LogDelay: LoopDelay, Loop: must(ParseLoop(changes))}))
 		if r.Violations > 0 || r.Unfinished > 0 {
 			t.Fatalf("%s: %d violations, and %d unfinished", changes, r.Violations, r.Unfinished)
 		}
-		return *r.LoopGain, *r.StepSeconds
+		return *r.LoopGain, *r.StepSeconds, r.Steps[s.Duration/report.Step-1].Figures["step_seconds"].Median
 	}
-	freeGain, freeStep := run("rules4,spread=0,apply=0,work=0")
-	realGain, realStep := run("rules4")
+	freeGain, freeStep, _ := run("rules4,spread=0,apply=0,work=0")
+	realGain, realStep, _ := run("rules4")
 	if freeGain > 0.3 || realGain < 0.5 || realStep < 1.5*freeStep {
 		t.Errorf("with free bytes the gain is %.2f and the step %.2f s; with real costs they are %.2f and %.2f s", freeGain, freeStep, realGain, realStep)
 	}
-	if _, step := run("rules4,early=1,rest=0"); step > 0.9*realStep {
+	if _, step, _ := run("rules4,early=1,rest=0"); step > 0.9*realStep {
 		t.Errorf("with bytes streamed ahead the step is %.2f s, against %.2f s", step, realStep)
 	}
-	_, waiting := run("rules4,apply=300ms")
-	if _, step := run("rules4,apply=300ms,fuse=true"); step > 0.9*waiting {
-		t.Errorf("with heavy halls the step is %.2f s if proposers stop waiting, and %.2f s if not", step, waiting)
+	_, _, waiting := run("rules4,apply=300ms")
+	if _, _, step := run("rules4,apply=300ms,fuse=true"); step > waiting/2 {
+		t.Errorf("with heavy halls the step ends at %.2f s if proposers stop waiting, and %.2f s if not", step, waiting)
 	}
 }
 
