@@ -217,6 +217,5 @@ func Restore(k *kernel.Kernel, settings Settings, snapshot []byte) (_ *Steering,
 	}
 	s.is.Plans = nil
 	s.noteHindered() // Seats may be foreseen before the next block.
-	s.noteHindered()
 	return s, rest, err
 }
