@@ -25,11 +25,13 @@ func fallsOf(q *certificate.Question) (f Falls) {
 	return f
 }
 
-// checkRefuted is promise 7 for the questions of one contract that ended as refuted: some answer must have fallen since each was last reviewed.
+// checkRefuted is promise 7 for the questions of one contract that ended as refuted: another answer must have fallen since each was last reviewed.
 func checkRefuted(verdict *Verdict, subject string, docket []*Outcome) {
 	for _, o := range docket {
 		isSince := func(height uint64) bool { return o.Falls.RefutedSince <= height && height <= o.EndedAt }
-		mayRefute := func(twin *Outcome) bool { return twin.EndedAt == 0 || slices.ContainsFunc(twin.Falls.At, isSince) } // An open record is not whole.
+		mayRefute := func(twin *Outcome) bool { // An open record is not whole.
+			return twin != o && (twin.EndedAt == 0 || slices.ContainsFunc(twin.Falls.At, isSince))
+		}
 		if o.Falls.RefutedSince > 0 && !slices.ContainsFunc(docket, mayRefute) {
 			verdict.add(NotStopped, subject, fmt.Sprintf("%v ended as refuted, and no answer has fallen since its review at height %d", o, o.Falls.RefutedSince))
 		}
