@@ -45,7 +45,16 @@ Appeals are as they were. They count in the block that carries them, however nea
 In `sim` with the loop closed (`--loop real`), on a quarter of the peak among 100 with seed 12, one run each: the median wait falls from 11.51 s to 11.02 s, and the p99 from 19.80 s to 19.29 s.
 That is one step, which was 0.47 s. Seats, pages and fetches stay within 1%.
 
-With the tactic `misdate`, liars reverse their blocks' requests and put their dates 1.8 s on. `third`, `cheaters`, `stealth`, `targeted`, `wronged` and `withhold` kept their limits (100 validators, 40 s, seed 7201).
+On ten real validators, a receipt takes [2.5 blocks where it took 3.2 to 4](seals-beside-the-log.md#on-real-processes).
+
+## Against liars
+
+With the tactic `misdate`, liars reverse their blocks' requests and put their dates 1.8 s on. We ran `third`, `cheaters`, `stealth`, `targeted`, `wronged` and `withhold` among 100, for 40 s each. No run had a violation or paid a cheater.
+All kept their limits with that tactic on seed 7201, and with their usual tactics on seed 7202. With `misdate` on seed 7203, two did not. Both runs give the same record if questions are dated by their own blocks, so this change is not the cause.
+
+- `targeted` stopped 9 of 231 claims, and may stop 3%. Seven of the nine ended undetermined. It stops 10 without the tactic, and stopped 9 before either change, so that limit does not hold on every sample as small as this.
+- In `withhold`, half of the questions took over 10.1 s to be accepted, and the limit is 9. It is 7.9 s without the tactic, and was 8.8 s with it on the other seed. The likely cause is the hall's clock. It may not outrun the dates, which stand almost still
+  after a late one, and it makes up only 1.25 s of that. So liars who keep dating their blocks late stretch every deadline and window. That costs time and no answer, and is not mended.
 
 ## Left undone
 

@@ -37,3 +37,28 @@ The key is the same in every epoch, so a change of validators needs no rule here
 
 In `sim`, on a quarter of the peak among 100 with a step of 0.6 s (seed 12, one run each), the early start takes the median wait from 11.22 s to 11.03 s, and the p99 from 19.61 s to 19.42 s.
 Fetches rise by 1.4%, and pages and seats do not change. The simulator gives proofs no gain, since it never charged them the time to apply the next block.
+
+### On real processes
+
+Ten validators on four cores took 30 questions a second for 15 s. One build could switch each change on, and the four settings ran by turns, three times. Figures are medians, in blocks of the same run.
+A proof's time runs from the date of the block that ended the question, and so includes the votes on that block. Blocks took 0.11 to 0.12 s, but for the first two runs, which the machine's other work slowed to 0.19 s.
+
+| | from a request to its receipt | from a result to its proof | the same two among 24, one run each |
+|---|---|---|---|
+| before | 3.99, 3.42, 3.55 | 2.88, 2.47, 2.27 | 3.15, 2.38 |
+| with the flood | 3.98, 3.24, 3.49 | 2.04, 2.22, 2.14 | 3.58, 1.70 |
+| and [a question drawn by its own block](drawn-before-dated.md) | 2.55, 2.58, 2.41 | 2.19, 2.19, 2.16 | 2.49, 2.33 |
+| and no second nonce, as below | 2.59, 2.53, 2.56 | 1.11, 1.11, 1.12 | 2.33, 1.26 |
+
+So the flood by itself gives proofs only one to three tenths of a block here, and receipts less. Most of so small a network's block is its pace, and little is voting and applying. It should give more among 400, where we have not measured it alone.
+Nearly every seal came ahead of its block. When three of the ten forged every seal, their peers banned them, and no promise was broken.
+
+Looking at a block's draws costs a node about 2.5 µs a question among 400, reckoned from a profile of `sim`.
+
+## The nonce that we had not counted
+
+We then looked for whatever else lay between a result and its proof, and found a whole trip through the log. A read with `wait=final` syncs as it begins, in case it must show an open question.
+That marked its reply as one that shows what no seal covers, and so the reply waited for a second nonce even when it was a sealed result. The simulator had no such wait, and so had never shown it.
+Removing it gained more than the flood did. `TestAResultThatWasWaitedForIsServedWithoutAnotherNonce` holds that.
+
+An SDK with its default settings still asks over a third of the nodes for a result, since a recovery may have given it up. The lab's clients do not, so that is in none of these figures.
