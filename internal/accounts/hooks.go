@@ -22,12 +22,15 @@ func hookKey(v record.Validator, app string) []byte {
 	return hookSection.key(app, strconv.Itoa(int(v)))
 }
 
-// hearHookList needs no signature but that of the batch.
-func (b *Books) hearHookList(carrier record.Validator, v *visit) (Action, *Refusal) {
+// hearErrand hears a list of webhooks or a period, which a validator writes for a client. It needs no signature but that of the batch.
+func (b *Books) hearErrand(carrier record.Validator, v *visit) (Action, *Refusal) {
 	if b.listed[carrier] >= maxHookLists {
 		return nil, unheeded
 	}
 	b.listed[carrier]++
+	if v.Kind == record.SealPeriod {
+		return b.considerPeriod(v)
+	}
 	return b.considerHookList(v, func(lister record.Validator) bool { return lister == carrier })
 }
 

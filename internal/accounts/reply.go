@@ -14,6 +14,7 @@ type Reply struct {
 	Kind     record.Kind
 	Question record.QuestionID // for Ask, Appeal and Erase
 	Bound    record.Binding    // what a Publish, a Create or a new Ask that was taken is bound to
+	Period   *record.Period    // that was to be sealed
 	Owner    string            // of the contract, for an Ask or an Appeal that was taken, if its question is open
 	Until    int64             // of a request that was taken, unless its question has ended
 	Accepted bool              // whether its question has an answer
@@ -23,7 +24,7 @@ type Reply struct {
 
 // Receipt returns what is sealed for a request that was taken.
 func (r *Reply) Receipt() record.Statement {
-	receipt := record.Statement{Receipt: &r.Request, Owner: r.Owner, Until: r.Until, Accepted: r.Accepted}
+	receipt := record.Statement{Receipt: &r.Request, Owner: r.Owner, Until: r.Until, Accepted: r.Accepted, Period: r.Period}
 	if r.Bound.Template != "" {
 		receipt.Bound = &r.Bound
 	}

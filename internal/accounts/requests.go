@@ -21,9 +21,10 @@ type visit struct {
 	key     record.Key
 	mayHold bool // the contract that it names has a holder, whom a move can give any key
 
-	payer *account      // who pays for the work: the signer, or for a holder the contract's owner
-	work  time.Duration // the price of what considering it does, and of what its action would do
-	bound record.Binding
+	payer  *account      // who pays for the work: the signer, or for a holder the contract's owner
+	work   time.Duration // the price of what considering it does, and of what its action would do
+	bound  record.Binding
+	period *record.Period
 
 	contractBytes int // of the one that it names, as that is stored
 
@@ -81,7 +82,7 @@ func (b *Books) Take(batch record.Verified, questions Questions) []Reply {
 		}
 		replies[i] = Reply{Request: v.digest, Kind: r.Kind, Question: v.question, Refusal: refusal}
 		if refusal == nil {
-			replies[i].Bound = v.bound
+			replies[i].Bound, replies[i].Period = v.bound, v.period
 		} else if b.provable(v, refusal) {
 			replies[i].Spent = r.Signature
 		}
@@ -127,8 +128,8 @@ func (b *Books) hear(carrier record.Validator, v *visit) (Action, *Refusal) {
 	}
 	if v.Kind == record.Order {
 		return b.hearOrder(carrier, v)
-	} else if v.Kind == record.ListHooks {
-		return b.hearHookList(carrier, v)
+	} else if v.Kind == record.ListHooks || v.Kind == record.SealPeriod {
+		return b.hearErrand(carrier, v)
 	}
 	if refusal := b.identify(v); refusal != nil {
 		return nil, refusal
@@ -244,6 +245,8 @@ func (b *Books) probe(v *visit) (Action, *Refusal) {
 		return b.considerOrder(v, b.isMember)
 	} else if v.Kind == record.ListHooks {
 		return b.considerHookList(v, b.isMember)
+	} else if v.Kind == record.SealPeriod {
+		return b.considerPeriod(v)
 	} else if refusal := b.identify(v); refusal != nil {
 		return nil, refusal
 	}

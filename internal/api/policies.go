@@ -22,6 +22,7 @@ func (s *server) routePolicies(api huma.API) {
 	post(api, "cancel", "/v1/contracts/{id}/cancellations", "Cancel a policy, from now on", slack, changing[client.Cancellation](s, record.Cancel))
 	get(api, "get-policy-history", "/v1/contracts/{id}/history", "Read every revision of a policy", s.policyHistory)
 	s.routeMoves(api)
+	s.routeAudits(api)
 	s.routeWatches(api)
 }
 

@@ -84,6 +84,7 @@ var rights = map[string]right{
 	"POST /v1/templates/{name}/retirement":  {audience: ownerAlone, scopes: "manage"},
 
 	"GET /v1/account":                     {audience: applications + " holder", scopes: "read"},
+	"GET /v1/audit":                       {audience: applications, scopes: "read"},
 	"GET /v1/account/spending":            {audience: applications, scopes: "read"},
 	"GET /v1/keys":                        {audience: identified, scopes: "read"},
 	"GET /v1/watches":                     {audience: identified, scopes: "read"},

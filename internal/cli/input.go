@@ -18,6 +18,14 @@ func readInput(name string) ([]byte, error) {
 	return os.ReadFile(name)
 }
 
+// openInput is readInput for a file that may be large.
+func openInput(name string) (io.ReadCloser, error) {
+	if name == "-" {
+		return io.NopCloser(os.Stdin), nil
+	}
+	return os.Open(name)
+}
+
 // readJSON is readInput for a file of JSON.
 func readJSON(name string) ([]byte, error) {
 	file, err := readInput(name)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/json"
@@ -22,11 +23,12 @@ func verifyCommand() *cobra.Command {
 	var story bool
 	cmd := &cobra.Command{
 		Use:   "verify FILE",
-		Short: "Check a saved result, acknowledgement or exported record, offline",
+		Short: "Check a saved result, acknowledgement, exported record or audit bundle, offline",
 		Long: `Verify checks a question, a receipt or a template, as the API gives it or as --json
 prints it, against the network's public key. It also takes a record from export, and works
 out every draw, bar and count again. Of what events or watch prints, it checks each value by
 itself, and so does not show that none is missing. It talks to no node.
+Of a bundle from audit, it shows that no result of the period is missing.
 FILE may be - for standard input.
 
 It exits 0 if the file is proved, 3 if what is proved is that the question is
@@ -45,7 +47,16 @@ values, the first that is not final sets the code. A file that repeats a member,
 			if err != nil {
 				return exitError{exitUsage, err}
 			}
-			data, err := readJSON(args[0])
+			input, err := openInput(args[0])
+			if err != nil {
+				return err
+			}
+			defer input.Close()
+			file := bufio.NewReader(input)
+			if isBundle(file) {
+				return withExitCode(verifyBundle(verifier, file, printerOf(cmd)))
+			}
+			data, err := io.ReadAll(file)
 			if err != nil {
 				return err
 			}

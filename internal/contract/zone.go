@@ -3,6 +3,7 @@ package contract
 import (
 	"archive/zip"
 	_ "embed"
+	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
@@ -45,6 +46,14 @@ func findZone(name string) *time.Location {
 		return load()
 	}
 	return nil
+}
+
+// LoadZone is [time.LoadLocation] on the embedded zones, so that it needs none on the machine.
+func LoadZone(name string) (*time.Location, error) {
+	if zone := findZone(name); zone != nil {
+		return zone, nil
+	}
+	return nil, fmt.Errorf("no time zone is named %.64q; give one like Europe/Paris", name)
 }
 
 // ZoneNames returns the name of every zone, in order.

@@ -16,26 +16,27 @@ import (
 type Kind uint8
 
 const (
-	Ask       Kind = iota + 1 // subject: a contract's id; body: the arguments, as JSON
-	Appeal                    // subject: a question's id
-	Publish                   // subject: empty; body: a template, as YAML
-	Create                    // subject: a template's name; body: a JSON array of [Policy]
-	Enrol                     // subject: empty; body: an [Application], as JSON
-	AddKey                    // subject: empty; body: a [Key], as JSON
-	RevokeKey                 // subject: the public key, in hexadecimal
-	Configure                 // subject: empty; body: [Preferences], as JSON
-	Erase                     // subject: a contract's id; body: the id of a question on it
-	Order                     // subject: empty; body: an [OrderBody], as JSON
-	Amend                     // subject: a contract's id; body: an [Amendment], as JSON
-	Renew                     // the same
-	Cancel                    // the same
-	Watch                     // subject: a contract's id; body: a [Schedule] as JSON, or null to stop
-	AskAll                    // as Ask, of every policy that shares that contract's subject
-	SetCap                    // subject: empty; body: a [Cap], as JSON
-	ListHooks                 // subject: empty; body: a [HookList], as JSON
-	Move                      // subject: a contract's id; body: a [MoveBody], as JSON
-	ChangeAll                 // subject: empty; body: a [Change], as JSON
-	Retire                    // subject: a template's name
+	Ask        Kind = iota + 1 // subject: a contract's id; body: the arguments, as JSON
+	Appeal                     // subject: a question's id
+	Publish                    // subject: empty; body: a template, as YAML
+	Create                     // subject: a template's name; body: a JSON array of [Policy]
+	Enrol                      // subject: empty; body: an [Application], as JSON
+	AddKey                     // subject: empty; body: a [Key], as JSON
+	RevokeKey                  // subject: the public key, in hexadecimal
+	Configure                  // subject: empty; body: [Preferences], as JSON
+	Erase                      // subject: a contract's id; body: the id of a question on it
+	Order                      // subject: empty; body: an [OrderBody], as JSON
+	Amend                      // subject: a contract's id; body: an [Amendment], as JSON
+	Renew                      // the same
+	Cancel                     // the same
+	Watch                      // subject: a contract's id; body: a [Schedule] as JSON, or null to stop
+	AskAll                     // as Ask, of every policy that shares that contract's subject
+	SetCap                     // subject: empty; body: a [Cap], as JSON
+	ListHooks                  // subject: empty; body: a [HookList], as JSON
+	Move                       // subject: a contract's id; body: a [MoveBody], as JSON
+	ChangeAll                  // subject: empty; body: a [Change], as JSON
+	Retire                     // subject: a template's name
+	SealPeriod                 // subject: empty; body: a [Period], as JSON
 )
 
 // The most that a request may hold.
@@ -59,26 +60,27 @@ type kindRules struct {
 }
 
 var kinds = [math.MaxUint8 + 1]kindRules{
-	Ask:       {"ask", MaxArgs, true, ScopeAsk},
-	Appeal:    {"appeal", 0, true, ScopeAppeal},
-	Publish:   {"publish", MaxTemplate, false, ScopeManage},
-	Create:    {"create", MaxPolicies, false, ScopeManage},
-	Enrol:     {"enrol", MaxReason, false, ScopeManage},
-	AddKey:    {"add_key", MaxReason, true, ScopeManage},
-	RevokeKey: {"revoke_key", 0, true, ScopeManage},
-	Configure: {"configure", MaxReason, true, ScopeManage},
-	Erase:     {"erase", MaxName, true, ScopeManage},
-	Order:     {"order", MaxReason, false, 0},
-	Amend:     {"amend", MaxChange, true, ScopeManage},
-	Renew:     {"renew", MaxChange, true, ScopeManage},
-	Cancel:    {"cancel", MaxReason, true, ScopeManage},
-	Watch:     {"watch", MaxChange, true, ScopeManage},
-	AskAll:    {"ask_all", MaxArgs, true, ScopeAsk},
-	SetCap:    {"set_cap", MaxReason, true, ScopeManage},
-	Move:      {"move", MaxChange, true, ScopeManage},
-	ChangeAll: {"change_all", MaxPolicies, true, ScopeManage},
-	Retire:    {"retire", 0, false, ScopeManage},
-	ListHooks: {"list_hooks", MaxReason, false, 0},
+	Ask:        {"ask", MaxArgs, true, ScopeAsk},
+	Appeal:     {"appeal", 0, true, ScopeAppeal},
+	Publish:    {"publish", MaxTemplate, false, ScopeManage},
+	Create:     {"create", MaxPolicies, false, ScopeManage},
+	Enrol:      {"enrol", MaxReason, false, ScopeManage},
+	AddKey:     {"add_key", MaxReason, true, ScopeManage},
+	RevokeKey:  {"revoke_key", 0, true, ScopeManage},
+	Configure:  {"configure", MaxReason, true, ScopeManage},
+	Erase:      {"erase", MaxName, true, ScopeManage},
+	Order:      {"order", MaxReason, false, 0},
+	Amend:      {"amend", MaxChange, true, ScopeManage},
+	Renew:      {"renew", MaxChange, true, ScopeManage},
+	Cancel:     {"cancel", MaxReason, true, ScopeManage},
+	Watch:      {"watch", MaxChange, true, ScopeManage},
+	AskAll:     {"ask_all", MaxArgs, true, ScopeAsk},
+	SetCap:     {"set_cap", MaxReason, true, ScopeManage},
+	Move:       {"move", MaxChange, true, ScopeManage},
+	ChangeAll:  {"change_all", MaxPolicies, true, ScopeManage},
+	Retire:     {"retire", 0, false, ScopeManage},
+	ListHooks:  {"list_hooks", MaxReason, false, 0},
+	SealPeriod: {"seal_period", MaxReason, false, 0},
 }
 
 func (k Kind) String() string { return cmp.Or(kinds[k].name, "unknown") }

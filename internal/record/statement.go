@@ -36,6 +36,8 @@ type Statement struct {
 	// expires. Accepted says how the question then stood. Its signer can thus tell that this is news of its own call.
 	Until    int64 `cbor:"11,keyasint,omitempty"`
 	Accepted bool  `cbor:"12,keyasint,omitempty"`
+	// Period comes with the Receipt for a request to seal one.
+	Period *Period `cbor:"20,keyasint,omitempty"`
 	// Notices comes with a Total, if there have been any since the last sealed height: see [ChainNotice].
 	Notices *Digest `cbor:"10,keyasint,omitempty"`
 }

@@ -45,6 +45,7 @@ func emptied[T any](list []T) []T { return slices.Delete(list, 0, len(list)) }
 // reply that took its request. Snapshots rely on the link and the total coming first.
 func (r *Replica) state(leaves *statements, applied Applied, d *draft, block *Block) (receipts []int) {
 	level, ended, stored := &leaves.block.Level, applied.Effects.Ended, block.stored
+	r.completePeriods(applied.Effects.Replies)
 	var skipped uint64
 	if len(ended) > 0 {
 		skipped = block.spentSeqs - min(block.spentSeqs, r.ended.Load())
@@ -65,6 +66,15 @@ func (r *Replica) state(leaves *statements, applied Applied, d *draft, block *Bl
 		d.leaf, _ = leaves.add(d.Statement())
 	}
 	return receipts
+}
+
+// completePeriods gives each period that is to be sealed its owner's last result, which the hall has forgotten.
+func (r *Replica) completePeriods(replies []accounts.Reply) {
+	for i := range replies {
+		if p := replies[i].Period; p != nil {
+			p.Last = r.previous(p.Owner, r.ended.Load()+1)
+		}
+	}
 }
 
 // previous returns the seq of an owner's last result before the given one, or 0.

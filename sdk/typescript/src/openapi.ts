@@ -108,6 +108,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/audit": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Have the network seal a period of your results */
+        get: operations["start-audit"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/changes": {
         parameters: {
             query?: never;
@@ -1159,6 +1176,11 @@ export interface components {
             /** @description The claimant's own words, for people. They stay off the log, reach no model, and can be erased. With a token, args.statement means the same. */
             statement?: string | null;
         };
+        AuditStart: {
+            /** @description The owner's last result before the period, if it has one. */
+            before?: components["schemas"]["Question"];
+            period: components["schemas"]["Period"];
+        };
         BatchInputBody: {
             /** @description One signature for the rows that have none of their own. Not needed with a token. */
             bundle?: components["schemas"]["Bundle"];
@@ -1964,6 +1986,28 @@ export interface components {
              */
             at: string;
             peers: components["schemas"]["Peer"][];
+        };
+        Period: {
+            /**
+             * Format: date-time
+             * @description By the log's time.
+             */
+            from: string;
+            /**
+             * Format: int64
+             * @description The seq of the owner's last result when this was sealed, or 0.
+             */
+            last: number;
+            /** @description As it was sent. */
+            nonce: string;
+            /** @description The application whose contracts they are on. */
+            owner: string;
+            proof: components["schemas"]["Proof"];
+            /**
+             * Format: date-time
+             * @description Which is left out. It had passed when this was sealed.
+             */
+            until: string;
         };
         Policy: {
             /** @description Other applications that may only appeal. */
@@ -3149,6 +3193,37 @@ export interface operations {
             413: components["responses"]["RequestEntityTooLarge"];
             422: components["responses"]["UnprocessableEntity"];
             429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "start-audit": {
+        parameters: {
+            query?: {
+                /** @description When the period begins, in RFC 3339. By default, with the network. */
+                from?: string;
+                /** @description When it ends, which must have passed. By default, now. */
+                until?: string;
+                /** @description Random letters and digits, which the seal covers, so that no older one can pass for it. */
+                nonce?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["AuditStart"];
+                };
+            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
             503: components["responses"]["ServiceUnavailable"];
         };
     };

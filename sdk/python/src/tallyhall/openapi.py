@@ -659,6 +659,19 @@ class OpenProof(TypedDict):
     time: Proof
 
 
+Period = TypedDict(
+    "Period",
+    {
+        "from": str,
+        "last": int,
+        "nonce": str,
+        "owner": str,
+        "proof": Proof,
+        "until": str,
+    },
+)
+
+
 class Policy(TypedDict):
     appellants: NotRequired[list[str] | None]
     askers: NotRequired[list[str] | None]
@@ -844,6 +857,11 @@ class Account(TypedDict):
     app: str
     keepers: list[int] | None
     key: Key
+
+
+class AuditStart(TypedDict):
+    before: NotRequired[Question]
+    period: Period
 
 
 class BatchReply(TypedDict):
