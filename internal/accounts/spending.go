@@ -72,6 +72,8 @@ func (b *Books) readMeters(batch *record.Batch) {
 			continue
 		}
 		b.Reported[batch.From] = b.Reported[batch.From].Plus(more).AtMost(mostReported)
+		work := b.Timesheet.Of(batch.From)
+		work.Reported = work.Reported.Plus(more).AtMost(mostReported)
 		b.unsettle(a)
 	}
 }

@@ -11,7 +11,7 @@ import (
 // limitedRoutes are those that show a contract or a question only if a [reader] sees it, and nothing else of its
 // application's. A key with a [record.Limit] is refused at any other that looks at credentials, and so at a new one.
 var limitedRoutes = []string{
-	"GET /v1/account", "GET /v1/overview", "GET /v1/search",
+	"GET /v1/account", "GET /v1/overview", "GET /v1/search", "GET /v1/dissents",
 	"GET /v1/contracts", "GET /v1/contracts/{id}", "GET /v1/contracts/{id}/history", "GET /v1/contracts/{id}/questions",
 	"GET /v1/questions", "GET /v1/questions/totals", "GET /v1/questions/{id}", "GET /v1/questions/{id}/record", "GET /v1/questions/{id}/export",
 	"GET /v1/contracts/{id}/rights", "GET /v1/events", "GET /v1/events/page", "GET /v1/history",

@@ -13,6 +13,8 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/lab/virtual"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/spending"
 )
 
 // A treaty is a book with a final claim and an open one on each policy, and a token for one of those.
@@ -42,6 +44,10 @@ func newTreaty(t *testing.T) treaty {
 			n.claims[p[0]] = append(n.claims[p[0]], q.ID)
 		}
 	}
+	for _, claims := range n.claims {
+		id, _ := record.ParseQuestionID(claims[0])
+		n.set(1, func(n *node) { n.hall.Books().Timesheet.Of(0).Dissent(spending.Dissent{Question: id}) })
+	}
 	n.token, _, err = c.NewLimitedToken(ctx, "reinsurer", client.Limit{Template: "port_closure", Prefix: "re-"}, time.Time{})
 	check(t, err)
 	return n
@@ -55,7 +61,7 @@ func TestEveryRouteHeedsATokensLimit(t *testing.T) {
 func testEveryRouteHeedsATokensLimit(t *testing.T) {
 	n := newTreaty(t)
 	admitted := map[string]string{ // with what each must show
-		"get-account": `"prefix":"re-"`, "get-overview": ceded, "search": ceded, "list-history": ceded, "list-events": ceded,
+		"get-account": `"prefix":"re-"`, "get-overview": ceded, "search": ceded, "list-dissents": ceded, "list-history": ceded, "list-events": ceded,
 		"list-contracts": ceded, "get-contract": ceded, "get-policy-history": "revisions", "list-claims": ceded,
 		"list-questions": ceded, "total-questions": `"count":2,`, "get-question": ceded, "get-record": ceded, "export": ceded, "get-rights": `"may_ask":false`,
 	}
@@ -65,6 +71,7 @@ func testEveryRouteHeedsATokensLimit(t *testing.T) {
 		"total-questions": {"?owner=*", "?owner=acme"},
 		"list-contracts":  {"?owner=*", "?owner=acme", "?prefix=s"},
 		"list-events":     {"?owner=*", "?owner=acme", "?contract=secret-prefix"},
+		"list-dissents":   {"?validator=0"},
 		"list-history":    {"?detail=records"},
 	}
 	secrets := slices.Concat([]string{"secret-", "secret words", `"count":6`, `"id":"kessa"`}, n.claims["secret-prefix"], n.claims["re-secret-template"])
@@ -102,6 +109,9 @@ func testEveryRouteHeedsATokensLimit(t *testing.T) {
 		}
 	}
 	n.expect(at, "POST /v1/contracts/"+ceded+"/questions", `{"args":{}}`, 403, "can only read the policies on port_closure whose ids begin with re-", bearer(n.token))
+	if _, text := n.curl(at, "GET /v1/dissents?validator=0", "", nobody); !strings.Contains(text, `"count":3`) || strings.Contains(text, "question") {
+		t.Errorf("a stranger is shown %s", text)
+	}
 	if len(n.log) != blocks {
 		t.Error("the token has put something on the log")
 	}

@@ -23,6 +23,7 @@ func (s *server) routePolicies(api huma.API) {
 	get(api, "get-policy-history", "/v1/contracts/{id}/history", "Read every revision of a policy", s.policyHistory)
 	s.routeMoves(api)
 	s.routeAudits(api)
+	s.routeTimesheets(api)
 	s.routeWatches(api)
 }
 

@@ -62,6 +62,7 @@ func New(cfg Config, host Host) (*Hall, error) {
 	h.books = accounts.New(cfg.accounts(), host.Host)
 	h.kernel = kernel.New(h.kernelHost(), cfg.Roster())
 	h.view, h.steering = &h.kernel.View, steering.New(h.kernel, cfg.Steering)
+	h.steering.Timesheet = &h.books.Timesheet
 	return h, nil
 }
 
@@ -97,6 +98,7 @@ func (h *Hall) Apply(block Block) Effects {
 	}
 	out := Effects{Now: now, Replies: slices.Grow([]accounts.Reply(nil), block.requests())}
 	h.books.Begin(h.clock.forBooks(), intake{h})
+	h.books.TurnTimesheet(h.steering.Agreed)
 	h.kernel.Date()
 	h.kernel.Rehear()
 	for i, batch := range block.Batches {

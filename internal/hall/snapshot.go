@@ -46,7 +46,7 @@ func Restore(cfg Config, host Host, snapshot []byte) (*Hall, error) {
 	if err != nil {
 		return nil, fmt.Errorf("restoring the hall: %w", err)
 	}
-	h.view = &h.kernel.View
+	h.view, h.steering.Timesheet = &h.kernel.View, &h.books.Timesheet
 	if known := len(h.Roster().Members); known != len(cfg.Members) {
 		return nil, fmt.Errorf("the snapshot has %d validators, and the network %d", known, len(cfg.Members))
 	}

@@ -63,6 +63,7 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 	p.Assessed = h.Seats()
 	s.convictHinters(h, from)
 	if !p.Passed || h.WasParked() || from == h.Seats() {
+		s.enterVotes(h, from)
 		return
 	}
 	strays := h.Strays()
@@ -71,6 +72,9 @@ func (s *Steering) assess(h *kernel.Hearing, p *plan) {
 	for i := from; i < h.Seats(); i++ {
 		seat := h.Seat(i)
 		v, marked := &s.is.Validators[seat.Validator], !seat.Revealed() || strays.Has(i)
+		if marked {
+			s.enterMarked(h, seat)
+		}
 		if !seat.Revealed() && p.Excused.Has(i) || s.k.Void(h, seat.Validator) {
 			continue
 		}

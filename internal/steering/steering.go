@@ -34,6 +34,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/spending"
 )
 
 // Clock is the network's own time.
@@ -41,6 +42,8 @@ type Clock = certificate.Clock
 
 // A Steering belongs to one kernel. It is changed only within a block.
 type Steering struct {
+	Timesheet *spending.Timesheet // where it enters seats; whoever sets this keeps it, and steering never reads it
+
 	k        *kernel.Kernel
 	settings Settings
 	is       state
@@ -89,7 +92,7 @@ type payout struct {
 
 // New returns the steering of a kernel on whose log nothing has happened yet.
 func New(k *kernel.Kernel, settings Settings) *Steering {
-	s := &Steering{k: k, lean: map[string]int{}, is: state{Step: *newGauge(firstStep), Reading: map[string]*gauge{}, Lanes: map[string]*lane{}, Paid: map[[16]byte]payout{}}}
+	s := &Steering{Timesheet: new(spending.Timesheet), k: k, lean: map[string]int{}, is: state{Step: *newGauge(firstStep), Reading: map[string]*gauge{}, Lanes: map[string]*lane{}, Paid: map[[16]byte]payout{}}}
 	s.Change(settings, nil)
 	return s
 }
@@ -206,7 +209,7 @@ func (s *Steering) Freeze() iter.Seq[[]byte] {
 
 // Restore returns the steering that a snapshot starts with, and what follows it.
 func Restore(k *kernel.Kernel, settings Settings, snapshot []byte) (_ *Steering, rest []byte, err error) {
-	s := &Steering{k: k, settings: settings.filled(), lean: map[string]int{}, now: k.Now()}
+	s := &Steering{Timesheet: new(spending.Timesheet), k: k, settings: settings.filled(), lean: map[string]int{}, now: k.Now()}
 	rest, err = record.DecodeFirst(snapshot, &s.is)
 	for id, p := range s.is.Plans {
 		h := k.Hearing(id)

@@ -364,6 +364,17 @@ export class Office {
     return this.#session.read("/v1/validators", options);
   }
 
+  /** What each validator did in a month, such as "2027-01". Over a third of the nodes agree on one that is closed. */
+  timesheet(month = "", options?: CallOptions): Promise<api.Timesheet> {
+    const word = (sheet: api.Timesheet) => (sheet.closed ? inFull(sheet) : `open ${sheet.month}`);
+    return this.#session.readAgreed(`/v1/validators/timesheet?month=${part(month)}`, options, word);
+  }
+
+  /** A validator's latest dissents in a month. */
+  dissents(validator: number, month = "", options?: CallOptions): Promise<api.DissentList> {
+    return this.#session.read(`/v1/dissents?validator=${validator}&month=${part(month)}`, options);
+  }
+
   /** Returns an epoch that has begun. The present one's number is in the status. */
   epoch(number: number, options?: CallOptions): Promise<api.Epoch> {
     return this.#session.read(`/v1/epochs/${number}`, options);

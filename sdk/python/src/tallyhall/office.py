@@ -9,7 +9,7 @@ from uuid import uuid4
 from . import openapi as api
 from .models import Receipt
 from .nodes import Call, in_full
-from .session import Session, part
+from .session import Session, part, query
 from .signing import Kind, compact, generate_key
 
 Scope = Literal["read", "ask", "appeal", "manage"]
@@ -120,6 +120,19 @@ class Office:
     def validators(self) -> list[api.Validator]:
         """Lists the validators of the present epoch."""
         return self._session.read("/v1/validators", list)
+
+    def timesheet(self, month: str = "") -> api.Timesheet:
+        """What each validator did in a month, such as "2027-01". Over a third of the nodes agree on one that is closed."""
+
+        def word(sheet: api.Timesheet) -> str:
+            return in_full(sheet) if sheet.get("closed") else f"open {sheet.get('month')}"
+
+        path = "/v1/validators/timesheet" + query({"month": month})
+        return self._session.read(path, lambda reply: cast(api.Timesheet, dict(reply)), word)
+
+    def dissents(self, validator: int, month: str = "") -> api.DissentList:
+        """A validator's latest dissents in a month."""
+        return cast(api.DissentList, self._session.look("/v1/dissents" + query({"validator": validator, "month": month})))
 
     def epoch(self, number: int) -> api.Epoch:
         """Returns an epoch that has begun. The present one's number is in the status."""
