@@ -15,8 +15,8 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/spending"
 	"github.com/tallyhall/tallyhall/internal/shelving"
+	"github.com/tallyhall/tallyhall/internal/spending"
 )
 
 // Now is the moment of a block.
@@ -88,7 +88,7 @@ type state struct {
 
 	Unsettled []string                           // applications that have had reports of tokens, or long votes, oldest first
 	Reported  map[record.Validator]record.Tokens // all that each says it has spent
-	Timesheet spending.Timesheet // of this month; steering enters the seats
+	Timesheet spending.Timesheet                 // of this month; steering enters the seats
 }
 
 // New returns the books of a network on whose log nothing has happened yet.

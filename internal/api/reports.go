@@ -25,10 +25,7 @@ const (
 func (s *server) routeLists(api huma.API) {
 	page := api.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[client.QuestionList](), true, "")
 	list := func(id, path, summary string) huma.Operation {
-		return huma.Operation{OperationID: id, Method: http.MethodGet, Path: path, Summary: summary, Responses: map[string]*huma.Response{"200": {
-			Description: "A page, or with format=csv the whole list.",
-			Content:     map[string]*huma.MediaType{"application/json": {Schema: page}, "text/csv": {Schema: &huma.Schema{Type: huma.TypeString}}},
-		}}}
+		return huma.Operation{OperationID: id, Method: http.MethodGet, Path: path, Summary: summary, Responses: jsonOrCSV("A page, or with format=csv the whole list.", page)}
 	}
 	huma.Register(api, list("list-questions", "/v1/questions", "List open questions and then ended ones, newest first"), s.questions)
 	huma.Register(api, list("list-claims", "/v1/contracts/{id}/questions", "List a contract's questions by position"), s.claims)
@@ -79,12 +76,21 @@ func (s *server) list(ctx context.Context, l *listing, in ListQuery) (*huma.Stre
 		return s.sheet(ctx, &walk{listing: l, cursor: in.Cursor}), nil
 	}
 	page, err := s.page(ctx, l, in.Cursor, in.Limit, maxPageBytes)
+	return asJSON(page), err
+}
+
+func jsonOrCSV(description string, schema *huma.Schema) map[string]*huma.Response {
+	content := map[string]*huma.MediaType{"application/json": {Schema: schema}, "text/csv": {Schema: &huma.Schema{Type: huma.TypeString}}}
+	return map[string]*huma.Response{"200": {Description: description, Content: content}}
+}
+
+func asJSON(body any) *huma.StreamResponse {
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
 		ctx.SetHeader("Content-Type", "application/json")
 		encoder := json.NewEncoder(ctx.BodyWriter())
 		encoder.SetEscapeHTML(false)
-		_ = encoder.Encode(page) // The client has gone, if anything.
-	}}, err
+		_ = encoder.Encode(body) // The client has gone, if anything.
+	}}
 }
 
 // A walk goes through a list page by page, and meets each question once.

@@ -41,17 +41,17 @@ type right struct{ audience, scopes, query, body string }
 
 // rights has a row for every route. A question's id is that of the holder's claim, which the sponsor paid for.
 var rights = map[string]right{
-	"GET /v1/status":           {audience: unchecked},
-	"GET /v1/peers":            {audience: unchecked},
+	"GET /v1/status":               {audience: unchecked},
+	"GET /v1/peers":                {audience: unchecked},
 	"GET /v1/validators/timesheet": {audience: unchecked},
-	"GET /v1/validators":       {audience: unchecked},
-	"GET /v1/templates":        {audience: unchecked},
-	"GET /v1/templates/{name}": {audience: unchecked},
-	"GET /v1/epochs/{number}":  {audience: unchecked},
-	"POST /v1/epochs":          {audience: unchecked, body: `{}`},
-	"POST /v1/forks":           {audience: unchecked, body: `{}`},
+	"GET /v1/validators":           {audience: unchecked},
+	"GET /v1/templates":            {audience: unchecked},
+	"GET /v1/templates/{name}":     {audience: unchecked},
+	"GET /v1/epochs/{number}":      {audience: unchecked},
+	"POST /v1/epochs":              {audience: unchecked, body: `{}`},
+	"POST /v1/forks":               {audience: unchecked, body: `{}`},
 
-	"GET /v1/dissents": {audience: anyone, scopes: "read", query: "validator=0"},
+	"GET /v1/dissents":         {audience: anyone, scopes: "read", query: "validator=0"},
 	"GET /v1/overview":         {audience: anyone, scopes: "read"},
 	"GET /v1/search":           {audience: anyone, scopes: "read", query: "q=secret"},
 	"GET /v1/history":          {audience: anyone, scopes: "read", query: "detail=records"},

@@ -1,9 +1,9 @@
 package api_test
 
 import (
-"testing"
+	"testing"
 
-"github.com/tallyhall/tallyhall/internal/lab/virtual"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestTheTimesheetIsOpenToAllAndTheSameAtEveryNode(t *testing.T) {

@@ -132,6 +132,9 @@ func (h *Hearing) Template() string { return h.template.Name }
 // Limits returns those of the question that called it.
 func (h *Hearing) Limits() certificate.Limits { return h.is.Origin.Asker.Limits }
 
+// Opener returns the question that it was called for.
+func (h *Hearing) Opener() record.QuestionID { return h.is.Origin.Asker.ID }
+
 // Sharing reports whether later questions may join it, and how many questions have.
 func (h *Hearing) Sharing() (shared bool, joined int) { return h.is.Shared, h.is.Joined }
 

@@ -34,6 +34,11 @@ func TestAPeriodNamesTheSameLastResultAfterACrash(t *testing.T) {
 			disk = disk.CrashClone(vfs.CrashCloneCfg{})
 			r, crashAt = s.open(disk), crashAt+13
 		}
-		s.replayNext(r)
+		raw := s.log[r.Now().Height]
+		applied, err := r.Apply(r.Inspect(raw))
+		s.must(err)
+		if applied.Sign != nil && applied.Sign.Root != s.roots[raw.Height] {
+			t.Fatalf("height %d has another root", raw.Height)
+		}
 	}
 }

@@ -404,6 +404,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/dissents": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** List a validator's latest dissents in a month */
+        get: operations["list-dissents"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/epochs": {
         parameters: {
             query?: never;
@@ -953,6 +970,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/validators/timesheet": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Read each validator's seats, dissents, absences and tokens for a month */
+        get: operations["get-timesheet"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/watches": {
         parameters: {
             query?: never;
@@ -1368,6 +1402,27 @@ export interface components {
             public?: boolean | null;
             template: string;
             watch?: components["schemas"]["Schedule"];
+        };
+        Dissent: {
+            /** Format: date-time */
+            at: string;
+            contract?: string;
+            /**
+             * Format: int64
+             * @description Its number, as in a record.
+             */
+            hearing: number;
+            /** @description That the hearing was called for. Absent if you may not read it, or it was a watch's check. */
+            question?: string;
+        };
+        DissentList: {
+            /**
+             * Format: int64
+             * @description All of its dissents in the month.
+             */
+            count: number;
+            /** @description The latest 100. */
+            dissents: components["schemas"]["Dissent"][];
         };
         Dossier: {
             /** @description The bytes that the result's record_digest covers. */
@@ -2718,6 +2773,19 @@ export interface components {
              */
             waiting_ms: number;
         };
+        Timesheet: {
+            /** @description The month has ended, so its figures never change. */
+            closed: boolean;
+            /** @description Like 2027-01. */
+            month: string;
+            /**
+             * Format: date-time
+             * @description The first block that it counts. Absent if the month has had none.
+             */
+            since?: string;
+            /** @description The members, and any others who had a seat. */
+            validators: components["schemas"]["Work"][];
+        };
         Tokens: {
             /**
              * Format: int64
@@ -2904,6 +2972,33 @@ export interface components {
             claimant: components["schemas"]["Window"];
             /** @description The contract's owner. */
             payer: components["schemas"]["Window"];
+        };
+        Work: {
+            /**
+             * Format: int64
+             * @description Its seats in those hearings for which it gave no vote in time.
+             */
+            absences: number;
+            /**
+             * Format: int64
+             * @description Its votes that were outside the tolerance of the middle one, in hearings that passed.
+             */
+            dissents: number;
+            /** Format: int64 */
+            index: number;
+            name?: string;
+            operator: string;
+            /** @description What it says that its model spent. That is its own word. */
+            reported: components["schemas"]["Tokens"];
+            /**
+             * Format: int64
+             * @description Its votes and its absences. A hearing counts once, however many questions shared it.
+             */
+            seats: number;
+            /** @description Pay by these: its votes, at the middle of what the other validators reported for a vote. */
+            tokens: components["schemas"]["Tokens"];
+            /** Format: int64 */
+            votes: number;
         };
     };
     responses: {
@@ -3861,6 +3956,35 @@ export interface operations {
             409: components["responses"]["Conflict"];
             422: components["responses"]["UnprocessableEntity"];
             429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "list-dissents": {
+        parameters: {
+            query: {
+                /** @description In UTC. By default, the present one. */
+                month?: string;
+                /** @description Its index. */
+                validator: number;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["DissentList"];
+                };
+            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
             503: components["responses"]["ServiceUnavailable"];
         };
     };
@@ -4844,6 +4968,34 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Validator"][] | null;
+                };
+            };
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "get-timesheet": {
+        parameters: {
+            query?: {
+                /** @description In UTC. By default, the present one. */
+                month?: string;
+                /** @description csv gives a row for each validator. */
+                format?: "json" | "csv";
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The month. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Timesheet"];
+                    "text/csv": string;
                 };
             };
             422: components["responses"]["UnprocessableEntity"];

@@ -107,6 +107,18 @@ Cover = TypedDict(
 )
 
 
+class Dissent(TypedDict):
+    at: str
+    contract: NotRequired[str]
+    hearing: int
+    question: NotRequired[str]
+
+
+class DissentList(TypedDict):
+    count: int
+    dissents: list[Dissent]
+
+
 class Draw(TypedDict):
     epoch: int
     height: int
@@ -535,6 +547,18 @@ class Windows(TypedDict):
     payer: Window
 
 
+class Work(TypedDict):
+    absences: int
+    dissents: int
+    index: int
+    name: NotRequired[str]
+    operator: str
+    reported: Tokens
+    seats: int
+    tokens: Tokens
+    votes: int
+
+
 class Acknowledgement(TypedDict):
     receipt: Receipt
 
@@ -841,6 +865,13 @@ class Spending(TypedDict):
 class TemplateList(TypedDict):
     next: NotRequired[str]
     templates: list[TemplateSummary] | None
+
+
+class Timesheet(TypedDict):
+    closed: bool
+    month: str
+    since: NotRequired[str]
+    validators: list[Work]
 
 
 class WebhookStatus(TypedDict):
