@@ -106,6 +106,8 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [one-payment](one-payment.md) | Settle each answer once, by a pure function with a built-in limit. Nothing is replayed or owed. |
 | [moves](moves.md) | A policy gets a new template or sources as a new edition, and keeps its paid incidents. 5,000 move in 2 to 3 s. |
 | [authors](authors.md) | A bare template name is always version 1. `try` runs stubs that read the author's real pages. |
+| [books](books.md) | A row says how a policy should be, and the books work out the amendment or renewal. A back-test settles with the code that pays. |
+| [audits](audits.md) | A sealed period proves that a month is complete. A timesheet counts only the seats that did not agree. |
 | [api](api.md) | No reply is older than its request, and an ended question holds only what its proof covers. |
 | [access](access.md) | A token is a key on the log, and reads are signed, so that no node holds a secret that opens another. |
 | [statements](statements.md) | Keep free text with a few validators, and only its salted hash on the log. Erase by overwriting. Whoever holds a text copies it to a keeper that lacks it. |

@@ -15,9 +15,11 @@ We read its journal and changelog, and its changes to the files that those point
 | A byte-order mark broke the settings, and the TypeScript SDK did not install from git | [KNOWN59](bugs/KNOWN59-a-byte-order-mark.md) |
 | The guide did not ask for a system user, and the lab's fix of a late shard had no test | none |
 
+Imports, currencies and back-tests have [come back](books.md) since. So have [audits, limited tokens and timesheets](audits.md), and a webhook's second secret.
+
 ## What waits
 
-- **Features:** retries, adjusters, imports, back-tests, one-off questions, pins, audits, limited tokens, timesheets, currencies, hurricane tracks and the archive. So do a webhook's second secret, a zone for exports,
+- **Features:** retries, adjusters, one-off questions, pins, hurricane tracks and the archive. So do imports through the API, the desk's pages for books and audits, audits in Python and TypeScript, a zone for exports,
   the sites in a parked question's event, the most that a result could owe, and new names for two metrics.
 - **Speed work,** in the kernel, the steering and the Go client's streams.
 - **ST-68 to ST-73 and U1 to U7** are bugs of those features. This code has none of them.
