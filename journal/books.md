@@ -35,8 +35,6 @@ We also found that an `&` in metadata came back as `\u0026` in exports.
 
 The start of cover decides which it is. The end cannot decide, since a later end may mean either an extension or a fresh limit. `--update` is a flag since, without one, a mistyped id in a file of new policies would change an old policy.
 
-TIMINGS
-
 ## Back-testing
 
 A simulated network would take hours over the 7.3 million claims of 5,000 policies and four years. Sums of the back-test's own would drift from the rules.
