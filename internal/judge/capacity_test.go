@@ -164,3 +164,23 @@ func TestAnIdleJudgeTakesItsSlotsBackAndSaysSo(t *testing.T) {
 		t.Errorf("it reports %d slots, and then %d", during, after)
 	}
 }
+
+func TestAnAppealIsNotReadAheadByAModelThatIsTooSlowToGainByIt(t *testing.T) {
+	for latency, want := range map[time.Duration]int{time.Second: 1, 15 * time.Second: 0} {
+		s := newStage(edited("one"), 16)
+		s.play(t, "sites a=53", "sit h1")
+		s.judge.OnDuties(s.now(), s.hallClock(), s.duties)
+		s.judge.OnFetched(s.now(), s.judge.Ready().Fetches[0], new(pageOf("a", "53")))
+		calls := s.judge.Ready().Calls
+		s.clock += latency
+		for _, c := range calls {
+			reply, err := s.think(c)
+			s.judge.OnAnswered(s.now(), c, reply, err)
+		}
+		s.play(t, "sit h0 appeal")
+		s.judge.OnForeseen(s.now(), s.duties[1:])
+		if got := len(s.judge.Ready().Fetches); got != want {
+			t.Errorf("with replies of %v, it fetches %d pages ahead", latency, got)
+		}
+	}
+}

@@ -59,7 +59,8 @@ func (j *Judge) OnForeseen(now time.Time, duties []kernel.Duty) {
 			continue
 		}
 		if duty.Hearing == 0 {
-			if !j.lend(duty.Payer) {
+			// The call will fetch its pages again. That is not worth a moment's start on a reading that takes this long.
+			if j.calls.latency > foresightLife || !j.lend(duty.Payer) {
 				continue
 			}
 			duty.Matter = new(*duty.Matter)

@@ -96,13 +96,7 @@ func (v *visit) load(other source.Request, as role) document {
 		v.note(0, frame.SheetsAt)
 		return document{Page: frame}
 	}
-	kept, sent, isKept := v.keptSheet(v.ctx, other.URL)
-	d := document{source.Page{URL: other.URL, Outcome: source.Read}, kept}
-	if !isKept {
-		sent = time.Time{}
-		v.freshSheets.remove(other.URL) // Whatever comes now is the later word.
-		d = v.Fetcher.load(context.WithValue(v.ctx, pageLinesKey{}, v.linesFor(v.page.address)), other, as)
-	}
+	d, sent := v.sheet(other)
 	var bulk int64
 	for _, sheet := range d.styles {
 		bulk += int64(sheet.Bulk())
@@ -112,6 +106,34 @@ func (v *visit) load(other source.Request, as role) document {
 	}
 	v.note(bulk, sent)
 	return d
+}
+
+// sheet also returns when a kept sheet was fetched, or zero if this visit has fetched it.
+func (v *visit) sheet(request source.Request) (_ document, sent time.Time) {
+	fetch := func() document {
+		began := time.Now()
+		d := v.Fetcher.load(context.WithValue(v.ctx, pageLinesKey{}, v.linesFor(v.page.address)), request, asSheet)
+		if old, _ := v.freshSheets.get(request.URL); d.Outcome != source.Unavailable && old.sent.Before(began) {
+			v.freshSheets.remove(request.URL) // What came is the later word, and may not be kept.
+		}
+		return d
+	}
+	kept, sent, isKept := v.keptSheet(v.ctx, request.URL)
+	if _, mayBeKept := v.freshSheets.get(request.URL); !isKept && mayBeKept { // So one renewal will likely serve all who want it.
+		var own *document
+		v.sheetRenewals.Do(applicationOf(v.ctx)+" "+request.URL, func() (any, error) {
+			own = new(fetch())
+			return nil, nil
+		})
+		if own != nil {
+			return *own, time.Time{}
+		}
+		kept, sent, isKept = v.keptSheet(v.ctx, request.URL)
+	}
+	if !isKept {
+		return fetch(), time.Time{}
+	}
+	return document{source.Page{URL: request.URL, Outcome: source.Read}, kept}, sent
 }
 
 func (v *visit) note(held int64, sheetsAt time.Time) {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -18,6 +19,7 @@ type styledSite struct {
 	*busySite
 	sheetRequests atomic.Int32
 	rule          atomic.Value
+	latency       time.Duration // of a sheet
 }
 
 func newStyledSite(t *testing.T, sheetsAt, header string) *styledSite {
@@ -33,6 +35,7 @@ func newStyledSite(t *testing.T, sheetsAt, header string) *styledSite {
 			return
 		}
 		s.sheetRequests.Add(1)
+		time.Sleep(s.latency)
 		for line := range strings.Lines(header) {
 			name, value, _ := strings.Cut(strings.TrimSpace(line), ": ")
 			w.Header().Set(name, value)
@@ -82,6 +85,30 @@ func TestAReadCanInsistOnLaterSheets(t *testing.T) {
 		fresh := s.fetcher.Read(SheetsSince(t.Context(), time.Now()), source.Request{URL: "http://times.example/"})
 		if later := read(t, s.fetcher, "http://times.example/"); !strings.Contains(fresh.Text, "for 31 hours") || later.Text != fresh.Text {
 			t.Errorf("got %q, and then %q", fresh.Text, later.Text)
+		}
+	})
+}
+
+// An appeal that was foreseen reads its pages twice, moments apart, and other hearings go on reading the site.
+func TestReadsShareTheRenewalOfASheet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStyledSite(t, "", "Cache-Control: max-age=600")
+		read(t, s.fetcher, "http://times.example/")
+		s.rule.Store(`.old{display:none}`)
+		time.Sleep(time.Minute)
+		s.latency = time.Second
+		var reads sync.WaitGroup
+		for _, since := range []time.Time{time.Now(), time.Now(), {}} {
+			reads.Go(func() {
+				page := s.fetcher.Read(SheetsSince(t.Context(), since), source.Request{URL: "http://times.example/"})
+				if page.Err() != nil || !since.IsZero() && !strings.Contains(page.Text, "for 31 hours") {
+					t.Errorf("got %q, %v", page.Text, page.Err())
+				}
+			})
+			time.Sleep(s.latency / 4)
+		}
+		if reads.Wait(); s.sheetRequests.Load() != 2*6 {
+			t.Errorf("six sheets and their renewal took %d requests", s.sheetRequests.Load())
 		}
 	})
 }
