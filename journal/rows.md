@@ -12,9 +12,28 @@ Each open question added 18 kB to the live heap. The aim was half of the CPU and
 The builds replayed them with the seals' roots forced and the old pad, so one log served them all. Every build had to give the same sum over its answers, positions, payments, heights and duties.
 The machine was busy, so builds ran side by side and changed cores several times a second. Compare figures only within a row.
 
+## What each change gained
+
+Each figure is new over old, from one run side by side. Copies of one build differ by up to 6%, so a single figure near 1 shows nothing.
+
+| change | log | serial time | all CPU |
+|---|---|---|---|
+| A short hidden vote is its own commitment. Rows are smaller, a look makes no second survey, and forecasts count by table | open | 0.90, 0.96 | 0.94, 0.95 |
+| | backlog | 0.98, 1.02 | 0.97, 0.98 |
+| A question reaches its docket through a folder, an answer's window sets one timer, and a matter is made only where it is needed | open | 0.91, 0.99 | 0.94, 1.00 |
+| | backlog | 0.93, 1.01 | 0.99, 1.02 |
+| Memory is fetched in a pipeline, every cheap question is counted ahead, and room for votes is taken late. Then a survey reads only the seats that have yet to reveal, and adds stances up by the word | open | 0.89 | 0.98 |
+| the survey alone | open | 0.94 | 0.99 |
+| Fetching makes no check for nil, and a wide hearing's seats are found by a table | another, with 40,000 open | 1.00 | 0.98 |
+| **all but the last, with the work on signatures, the shelf and the books that had come by then** | open | **0.72, 0.77** | **0.81, 0.85** |
+| | backlog | **0.69, 0.74** | **0.82, 0.83** |
+
+The pad now takes one block of SHA-256 and not two. These runs leave that out, and an earlier profile gave it 2 µs a question. The live heap on the backlog log fell from 856 to 754 MB.
+
+
 ## What the looks were
 
-A *look* is steering's visit to one hearing. On the open log a question had 7.9 of them, which took 54 µs on a busy core.
+A *look* is steering's visit to one hearing. On the open log a question had 7.9 of them, which took 58 µs on a busy core.
 
 | a look that | for each question | µs each |
 |---|---|---|
@@ -31,7 +50,10 @@ On the backlog log, nine hearings in ten also got a whole forecast, only to be t
 So a hush can now say two more things. The kernel closes commitments as they come, while no passage or text has to be asked for. And it *watches* the count: a reveal brings a look only if it adds dissent,
 decides the count, or shows that the count must be sure. Seats are timed as their votes are taken, since a look may no longer see them. That also shrank a seat's row from 32 bytes to 16.
 
-This changes results a little, so it was checked in `sim`, at a log delay of 350 ms. Each figure is before and after.
+In one run of `sim` at a log delay of 350 ms, the looks fell from 8.2 to 7.0 a question. Taking votes and steering took 0.94 of their time there, with every validator's duties to hand out.
+We had reckoned on sparing a third of the looks.
+
+This changes results a little, so waits and seats were checked at the same delay. Each figure is before and after.
 
 | | wait, p99 | accepted, p99 | seats a question |
 |---|---|---|---|
@@ -72,6 +94,7 @@ Moving the rarely used fields of a question and a hearing behind pointers would 
 
 ## Wrong guesses
 
+- **That the first two changes had gained a fifth.** One run followed the other, and the machine had grown quieter. Side by side they gained 1 to 13%.
 - **That only this release's records would meet the new pad.** `verify` also checks the commitments in records of rules 4. The test of that upgrade failed, and the old form is now frozen in `legacy.Commitment6`.
 - **That a hearing's matter would be the same whenever it is made.** Parking changes the articles, so a node that had made the matter earlier released its seats with another one. The tests that restore a hall at every block found that.
 - **That the fuzzer would notice a seat that commits twice.** With the smaller rows, that fault kept nearly every seat from revealing, so no record was left to check. It now has a test of its own.
