@@ -26,6 +26,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [late-appeals](late-appeals.md) | Copies of late appeals were half of the real blocks. A node no longer carries an appeal whose refusal is final. |
 | [flat-kernel](flat-kernel.md) | Seats are recycled rows, and votes are read and ruled on beside the hall. Questions and answers stay ordinary Go, and the budget is missed. |
 | [counting-ahead](counting-ahead.md) | Votes are counted while their block is voted on, and hearings are fetched from memory in groups. That takes a third off the serial time, and under a tenth off all CPU. |
+| [rows](rows.md) | Steering looks at fewer hearings, and hearings and counts take half the memory. Questions stay ordinary Go, and the aim of 4 kB each is missed. |
 | [two-families](two-families.md) | Every answer needs two operators and two model families, and a misreading counts once for only a minute. |
 | [steering](steering.md) | Every steering rule, and what switching it off costs. |
 | [final-runs](final-runs.md) | Every scenario on the second design, in simulated time and on real machines. |
@@ -106,6 +107,8 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [one-payment](one-payment.md) | Settle each answer once, by a pure function with a built-in limit. Nothing is replayed or owed. |
 | [moves](moves.md) | A policy gets a new template or sources as a new edition, and keeps its paid incidents. 5,000 move in 2 to 3 s. |
 | [authors](authors.md) | A bare template name is always version 1. `try` runs stubs that read the author's real pages. |
+| [books](books.md) | A row says how a policy should be, and the books work out the amendment or renewal. A back-test settles with the code that pays. |
+| [audits](audits.md) | A sealed period proves that a month is complete. A timesheet counts only the seats that did not agree. |
 | [api](api.md) | No reply is older than its request, and an ended question holds only what its proof covers. |
 | [access](access.md) | A token is a key on the log, and reads are signed, so that no node holds a secret that opens another. |
 | [statements](statements.md) | Keep free text with a few validators, and only its salted hash on the log. Erase by overwriting. Whoever holds a text copies it to a keeper that lacks it. |

@@ -108,6 +108,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/audit": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Have the network seal a period of your results */
+        get: operations["start-audit"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/changes": {
         parameters: {
             query?: never;
@@ -382,6 +399,23 @@ export interface paths {
          * @description Claims that the watch has opened go on. To sign it, the body of the request is `null`.
          */
         delete: operations["unwatch"];
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/dissents": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** List a validator's latest dissents in a month */
+        get: operations["list-dissents"];
+        put?: never;
+        post?: never;
+        delete?: never;
         options?: never;
         head?: never;
         patch?: never;
@@ -936,6 +970,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/validators/timesheet": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Read each validator's seats, dissents, absences and tokens for a month */
+        get: operations["get-timesheet"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/watches": {
         parameters: {
             query?: never;
@@ -1159,6 +1210,11 @@ export interface components {
             /** @description The claimant's own words, for people. They stay off the log, reach no model, and can be erased. With a token, args.statement means the same. */
             statement?: string | null;
         };
+        AuditStart: {
+            /** @description The owner's last result before the period, if it has one. */
+            before?: components["schemas"]["Question"];
+            period: components["schemas"]["Period"];
+        };
         BatchInputBody: {
             /** @description One signature for the rows that have none of their own. Not needed with a token. */
             bundle?: components["schemas"]["Bundle"];
@@ -1346,6 +1402,27 @@ export interface components {
             public?: boolean | null;
             template: string;
             watch?: components["schemas"]["Schedule"];
+        };
+        Dissent: {
+            /** Format: date-time */
+            at: string;
+            contract?: string;
+            /**
+             * Format: int64
+             * @description Its number, as in a record.
+             */
+            hearing: number;
+            /** @description That the hearing was called for. Absent if you may not read it, or it was a watch's check. */
+            question?: string;
+        };
+        DissentList: {
+            /**
+             * Format: int64
+             * @description All of its dissents in the month.
+             */
+            count: number;
+            /** @description The latest 100. */
+            dissents: components["schemas"]["Dissent"][];
         };
         Dossier: {
             /** @description The bytes that the result's record_digest covers. */
@@ -1964,6 +2041,28 @@ export interface components {
              */
             at: string;
             peers: components["schemas"]["Peer"][];
+        };
+        Period: {
+            /**
+             * Format: date-time
+             * @description By the log's time.
+             */
+            from: string;
+            /**
+             * Format: int64
+             * @description The seq of the owner's last result when this was sealed, or 0.
+             */
+            last: number;
+            /** @description As it was sent. */
+            nonce: string;
+            /** @description The application whose contracts they are on. */
+            owner: string;
+            proof: components["schemas"]["Proof"];
+            /**
+             * Format: date-time
+             * @description Which is left out. It had passed when this was sealed.
+             */
+            until: string;
         };
         Policy: {
             /** @description Other applications that may only appeal. */
@@ -2674,6 +2773,19 @@ export interface components {
              */
             waiting_ms: number;
         };
+        Timesheet: {
+            /** @description The month has ended, so its figures never change. */
+            closed: boolean;
+            /** @description Like 2027-01. */
+            month: string;
+            /**
+             * Format: date-time
+             * @description The first block that it counts. Absent if the month has had none.
+             */
+            since?: string;
+            /** @description The members, and any others who had a seat. */
+            validators: components["schemas"]["Work"][];
+        };
         Tokens: {
             /**
              * Format: int64
@@ -2860,6 +2972,33 @@ export interface components {
             claimant: components["schemas"]["Window"];
             /** @description The contract's owner. */
             payer: components["schemas"]["Window"];
+        };
+        Work: {
+            /**
+             * Format: int64
+             * @description Its seats in those hearings for which it gave no vote in time.
+             */
+            absences: number;
+            /**
+             * Format: int64
+             * @description Its votes that were outside the tolerance of the middle one, in hearings that passed.
+             */
+            dissents: number;
+            /** Format: int64 */
+            index: number;
+            name?: string;
+            operator: string;
+            /** @description What it says that its model spent. That is its own word. */
+            reported: components["schemas"]["Tokens"];
+            /**
+             * Format: int64
+             * @description Its votes and its absences. A hearing counts once, however many questions shared it.
+             */
+            seats: number;
+            /** @description Pay by these: its votes, at the middle of what the other validators reported for a vote. */
+            tokens: components["schemas"]["Tokens"];
+            /** Format: int64 */
+            votes: number;
         };
     };
     responses: {
@@ -3149,6 +3288,37 @@ export interface operations {
             413: components["responses"]["RequestEntityTooLarge"];
             422: components["responses"]["UnprocessableEntity"];
             429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "start-audit": {
+        parameters: {
+            query?: {
+                /** @description When the period begins, in RFC 3339. By default, with the network. */
+                from?: string;
+                /** @description When it ends, which must have passed. By default, now. */
+                until?: string;
+                /** @description Random letters and digits, which the seal covers, so that no older one can pass for it. */
+                nonce?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["AuditStart"];
+                };
+            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
             503: components["responses"]["ServiceUnavailable"];
         };
     };
@@ -3786,6 +3956,35 @@ export interface operations {
             409: components["responses"]["Conflict"];
             422: components["responses"]["UnprocessableEntity"];
             429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "list-dissents": {
+        parameters: {
+            query: {
+                /** @description In UTC. By default, the present one. */
+                month?: string;
+                /** @description Its index. */
+                validator: number;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["DissentList"];
+                };
+            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            422: components["responses"]["UnprocessableEntity"];
             503: components["responses"]["ServiceUnavailable"];
         };
     };
@@ -4769,6 +4968,34 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Validator"][] | null;
+                };
+            };
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "get-timesheet": {
+        parameters: {
+            query?: {
+                /** @description In UTC. By default, the present one. */
+                month?: string;
+                /** @description csv gives a row for each validator. */
+                format?: "json" | "csv";
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description The month. */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Timesheet"];
+                    "text/csv": string;
                 };
             };
             422: components["responses"]["UnprocessableEntity"];
