@@ -153,6 +153,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [site-rates](site-rates.md) | A site grants a higher rate in its robots.txt, under the operator's ceiling. |
 | [cost-of-a-page](cost-of-a-page.md) | Run patterns as automata, tokenise in place, and read pages and replies in bursts. A page costs 0.6 of what it did. |
 | [desk-cpu](desk-cpu.md) | Stop tuning fetches and model calls: they were a tenth of a core, not the third that we believed. |
+| [cheaper-pages](cheaper-pages.md) | A real page takes half the time, with the same text out. Style sheets were half of it. The lab's small pages gained little. |
 
 ## Testing and attacking it
 

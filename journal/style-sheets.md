@@ -39,3 +39,7 @@ Reading appeals ahead made that worse, since the foreseen task and the real one 
 | from each task's start | 27.2 | 34.1 | 4 |
 | as it is now | 24.6 | 28.9 | 0 |
 | with no sheets at all (three seeds) | 21.4 | 22.7 | 0 |
+
+**The simulator then hid the rest.** On real processes seed 53 still took 32.2, where seeds 51 and 52 took 28.8 and 25.8. The simulator keeps a sheet from the moment that it is asked for.
+A real fetcher did not, so an appeal's real task asked again for sheets that its foreseen task was still fetching. A test of three such reads took 18 requests to renew six sheets.
+Reads now share a renewal. And no appeal is read ahead once the model takes over ten seconds, since its pages are then fetched twice for a gain of one step.

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -56,7 +56,7 @@ func TestASheetIsKeptForAsLongAsItsHeadersAllow(t *testing.T) {
 
 		"": 0, "Cache-Control: max-age=600, no-cache": 0, "Cache-Control: no-store, max-age=600": 0, "Cache-Control: max-age=600\nVary: *": 0, "Expires: 0\nAge: 5": 0,
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtual.Test(t, func(t *testing.T) {
 			s := newStyledSite(t, "", header)
 			isStruck := func() bool { return strings.Contains(read(t, s.fetcher, "http://times.example/").Text, "for 31 hours") }
 			isStruck()
@@ -74,7 +74,7 @@ func TestASheetIsKeptForAsLongAsItsHeadersAllow(t *testing.T) {
 }
 
 func TestAReadCanInsistOnLaterSheets(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
 		s, began := newStyledSite(t, "", "Cache-Control: max-age=600"), time.Now()
 		read(t, s.fetcher, "http://times.example/")
 		s.rule.Store(`.old{display:none}`)
@@ -91,7 +91,7 @@ func TestAReadCanInsistOnLaterSheets(t *testing.T) {
 
 // An appeal that was foreseen reads its pages twice, moments apart, and other hearings go on reading the site.
 func TestReadsShareTheRenewalOfASheet(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
 		s := newStyledSite(t, "", "Cache-Control: max-age=600")
 		read(t, s.fetcher, "http://times.example/")
 		s.rule.Store(`.old{display:none}`)
@@ -116,7 +116,7 @@ func TestReadsShareTheRenewalOfASheet(t *testing.T) {
 func TestAPageAndItsOwnSitesSheetsTakeOneTurn(t *testing.T) {
 	const pages = 60
 	for sheetsAt, turns := range map[string]float64{"": pages, "http://static.times.example": pages, "http://other.example": 6 * pages} {
-		synctest.Test(t, func(t *testing.T) {
+		virtual.Test(t, func(t *testing.T) {
 			s, began := newStyledSite(t, sheetsAt, ""), time.Now()
 			for range pages {
 				if err := read(t, s.fetcher, "http://times.example/").Err(); err != nil {
