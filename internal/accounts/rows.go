@@ -76,7 +76,8 @@ func (b *Books) planRow(v *visit, ch *change, i int) *edit {
 
 // differsForGood refuses a row that differs from its policy in something that no amendment or renewal changes.
 func (c *Contract) differsForGood(row *record.Policy, template string) *Refusal {
-	const never = "it never changes, and the policy has %s; for another, make a policy with a new id"
+	// It does not say what the policy has, since the key that sent the row may have no right to read that.
+	const never = "it differs from the policy's, and never changes; leave it out, or make a policy with a new id"
 	currency, metadata := c.Label.Parts()
 	if metadata == nil {
 		metadata = []byte("{}")
@@ -89,19 +90,19 @@ func (c *Contract) differsForGood(row *record.Policy, template string) *Refusal 
 	case contract.CanonicalRef(template) != c.Template:
 		return refusal(Conflict, "id", "it has the template %s; give that one, or move it first", c.Template)
 	case row.Currency != "" && row.Currency != currency:
-		return refusal(Conflict, "currency", never, cmp.Or(currency, "none"))
+		return refusal(Conflict, "currency", never)
 	case row.Metadata != nil && !bytes.Equal(merge(metadata, row.Metadata), merge(metadata, metadata)):
-		return refusal(Conflict, "metadata", never, metadata)
+		return refusal(Conflict, "metadata", never)
 	case row.Cover.Waiting != "" && !isDuration(row.Cover.Waiting, c.Waiting):
-		return refusal(Conflict, "cover.waiting", never, c.Waiting)
+		return refusal(Conflict, "cover.waiting", never)
 	case row.Askers != nil && !slices.Equal(row.Askers, c.Askers):
-		return refusal(Conflict, "askers", never, c.Askers)
+		return refusal(Conflict, "askers", never)
 	case row.Appellants != nil && !slices.Equal(row.Appellants, c.Appellants):
-		return refusal(Conflict, "appellants", never, c.Appellants)
+		return refusal(Conflict, "appellants", never)
 	case row.Holder != "" && row.Holder != hex.EncodeToString(c.Holder):
 		return refusal(Conflict, "holder", "the policy has another holder or none; a holder's key changes only by a move")
 	case row.Public != c.Public:
-		return refusal(Conflict, "public", "it is %t for this policy; say so in the row, or amend the policy first", c.Public)
+		return refusal(Conflict, "public", "it differs from the policy's; say in the row whether the policy is public, or amend the policy first")
 	case row.Watch != nil && (c.Watch == nil || !isDuration(row.Watch.Every, c.Watch.Every)):
 		return refusal(Conflict, "watch.every", "the policy has another watch or none; leave this out, or set its watch first")
 	}

@@ -99,8 +99,8 @@ func TestOneBadRowStopsEveryChange(t *testing.T) {
 	check(t, n.client().Cancel(t.Context(), "gone", "k", client.Cancellation{}))
 	for row, want := range map[string]string{
 		"BW/2,2001-07-01,,,,,,,":           "column cover_from: its latest period began at 2001-06-14T22:00:00Z",
-		"BW/2,,,,,,,USD,":                  "column currency: it never changes, and the policy has CHF",
-		"BW/2,,,,,,,,7":                    `it never changes, and the policy has {"broker":"0107"}`,
+		"BW/2,,,,,,,USD,":                  "column currency: it differs from the policy's, and never changes",
+		"BW/2,,,,,,,,7":                    "column metadata: it differs from the policy's",
 		"BW/2,,+30d,,,,,,":                 "a time from now would change the policy again",
 		"BW/2,2002-06-15,,,,,,,":           "column cover_until: say when the renewed cover ends",
 		"BW/2,,,,,-5,,,":                   "column payout:",

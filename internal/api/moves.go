@@ -62,7 +62,7 @@ func (s *server) checkChange(ctx context.Context, in *checkChangeInput) (*client
 	}
 	page := &client.ChangeCheck{Changed: []string{}, Proposed: []string{}, Refused: []client.RefusedChange{}}
 	if run.HasRows() {
-		s.backend.Read(func(h *hall.Hall) { page.Missing, refusal = run.PlanRows(h.Books()) })
+		err = s.scan(ctx, func(h *hall.Hall) { page.Missing, refusal = run.PlanRows(h.Books()) })
 	} else {
 		page.Next, err = s.planPage(ctx, run, in.Cursor)
 	}

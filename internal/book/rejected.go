@@ -27,6 +27,9 @@ func (b *Book) Refuse(policy int, refusal string) {
 	fault := &RejectedRow{Row: b.rowOf[policy], Cause: refusal}
 	if found := blame.FindStringSubmatch(refusal); found != nil {
 		fault = b.header.fault(fault.Row, cmp.Or(found[2], fieldOf[found[1]], found[1]), refusal[len(found[0]):])
+		if fault.Column == "" && found[1] == "metadata" { // It may have many columns.
+			fault.Column = found[1]
+		}
 	}
 	b.rejected = append(b.rejected, *fault)
 }
