@@ -24,8 +24,7 @@ Each row is one run, with the stream as the only change.
 
 We had expected a gain only from bytes that are no response to the last block. But these runs sent one batch for each block, so nearly all were responses. Those arrive over the whole wait, and the first of them spread while the last are awaited.
 
-The rig's uplinks make a megabyte dearer than it is among real validators. There, the parts of blocks of 0.8 to 1.8 MB had come 0.14 to 0.25 s after their proposal. With the first version of streams they came after 0.04 to 0.18 s.
-Those are the medians of single runs, on different machines, and with other changes between them.
+The rig's uplinks make a megabyte dearer than it is among [real validators](#what-400-real-validators-showed), so take its ratios for the most that streams can gain.
 
 | choice | why |
 |---|---|
@@ -34,6 +33,7 @@ Those are the medians of single runs, on different machines, and with other chan
 | There are six lanes. | Three took 13 offers a block for each node, against 26, but a block took 0.27 s against 0.24. |
 | Each offer of a lane bears the proposer's signature. | Otherwise one liar could offer every lane before the proposer did, and be the root of all. |
 | A node passes on nothing for the next height until it has this height's block. | Our first version did. A liar could then fill every link with 8 MB, and make the honest proposer before it time out. |
+| Nor does it pass on chunks that no block can use. | Or a liar could keep its junk back until the round after its own. |
 | Networks of up to seven have no streams, and nor has the block after a small one. | Such a block takes one hop, or one packet. |
 
 **What failed: falling back to the parts.** At first a node whose chunks had stalled pulled the block's parts, and in the end pulled them from all its peers. That was little code, and it fed on itself.
@@ -70,7 +70,16 @@ The runs in regions still had the storms above, so their two figures at 55 ms di
 
 We kept the third rule. A proposer stops waiting once its own hall has taken two fifths of the last few seconds, and resumes below three tenths. That share is the same whether or not proposers wait, so the switch does not flap.
 The rules cross at a share of 0.27 where processors are free, and of 0.34 on the real clock. We set the switch higher than either, because not waiting makes more blocks, and 400 real validators are short of processors.
-They had preferred waiting even at larger shares ([short blocks](short-blocks.md#the-rule-that-we-kept)). So this is a fuse. At the peak, a hall should stay well below it.
+They had preferred waiting even at larger shares ([short blocks](short-blocks.md#the-rule-that-we-kept)). So this is a fuse.
+
+The simulator shows what the fuse gains and what it costs. Each cell is one run of `peak` among 100, with the p99 of the questions that were acknowledged. With today's hall the fuse never blows there.
+
+| the hall costs | always wait | wait while the hall is light |
+|---|---|---|
+| 1.6 times today's | 22 s | 18 s |
+| 2.1 times | 41 s, and 0.1% refused | 41 s, and 2.5% refused |
+
+So past twice today's cost, the fuse keeps the step short and more questions are refused. More validators then count as late, which may be the cause; we did not look further.
 
 **A grace for the rest.** Three in five are two regions of three, so the third region's responses missed every block. A proposer now waits on for nine in ten, for at most a share of the time that votes take.
 That does not grow with the hall's work, which is what sank the old wait for nine in ten. Each cell is three runs.
@@ -97,9 +106,47 @@ By that arithmetic, such a turn costs 0.35 to 0.5 s where votes take 0.12 s. Tes
 
 We rejected two quicker rules. To take a missing stream for a dead proposer would let faulty relays cost an honest one its turn. To drop the allowance for slow blocks would fail every first round in a network of slow disks.
 
+## Where a block's time goes now
+
+These are the finished log, with and without its streams, in three runs each by turns. Each cell has the best run and the worst, in milliseconds.
+
+| 21 logs | one place, without | with | three regions, without | with |
+|---|---|---|---|---|
+| until the proposal comes | 99 to 103 | 83 to 88 | 408 to 434 | 296 to 300 |
+| its bytes | 133 to 139 | 44 to 46 | 543 to 637 | 84 to 91 |
+| prevotes | 50 to 51 | 36 to 38 | 388 to 475 | 157 to 169 |
+| precommits | 30 to 31 | 28 to 30 | 126 to 134 | 117 to 119 |
+| **a block** | 316 to 324 | **194 to 200** | 1,538 to 1,667 | **667** |
+| **the step** | 345 to 350 | **211 to 214** | 1,782 to 2,234 | **761 to 774** |
+| the gain | 0.59 to 0.61 | 0.34 to 0.39 | 0.73 to 0.77 | 0.42 |
+
+The same logs take 0.125 s over an empty block in one place, and 0.385 s in three regions, which is nearly all distance. Of the 0.28 s that the load adds in regions, 0.09 is the hall, and the rest is bytes on the rig's narrow uplinks.
+
+## What 400 real validators showed
+
+One run of `peak` had streams, the second batch, the grace and the fuse. It also had a cheaper hall, cheaper votes and better machines than the run before streams, so only the row for the bytes says much about streams.
+Each cell is seconds, and more seconds for a megabyte.
+
+| | rules 4 | now |
+|---|---|---|
+| until the proposal comes | 0.06, and 1.1 times the hall's time | 0.03 + 0.19, of which the hall takes 0.18 |
+| its bytes | 0.04 + 0.084 | 0.01 + 0.032 |
+| prevotes | 0.05 + 0.034 | 0.01 + 0.051 |
+| precommits | 0.05 + 0.030 | 0.02 + 0.039 |
+
+The median node rebuilt 95 blocks in 100 from streams. The step was 0.33 s, and the p99 21 s. **The gain was still 0.73, against an aim of 0.5.** A block's fixed time fell by more than its slope did.
+Half of that slope is now the hall, and a quarter is votes that take longer on a busy machine. No run in three regions had been made when this was written.
+
+**A fault that the rigs had missed.** In the story, some proposers' halls passed the fuse and some did not, and a trace showed a proposal that came after a full gathering.
+A proposer expected responses from those who had one in the last block. But a block whose proposer did not wait holds only the stragglers', so the next proposer waited for the very last of those.
+It now expects all who kept up in the last three blocks. The rigs' readers count all validators, and so never had the fault. The mend has a test, and was made after that run.
+
+**The simulator.** `--loop real` has costs that were fitted to that run, and `--loop rules4` the old ones. At 100 validators the first gives a p99 of 18 s, a step of 0.37 s and a gain of 0.60, so it is still too hopeful.
+For three regions it gives 28 s and a step of 1.1 s, which misses the aim of 0.8 s that the rig of real logs meets.
+
 ## Not built
 
-**Checking a stream's signatures ahead.** Among 400, checking a block of 0.7 to 1.2 MB took 0.03 to 0.06 s, and its votes took about 0.2 s. So the check already ends before the decision, and is not on the path.
-To move it earlier would put it beside the hall, which is on the path, and would check signatures in small groups, where each costs twice as much.
+**Checking a stream's signatures ahead.** Among 400, checking a block of 0.7 MB took 0.02 to 0.03 s, and its votes took 0.1 s. So the check already ends before the decision, though it may slow the votes a little.
+To move it earlier would put it beside the hall, which is on the path, and would check signatures in small groups, where each costs twice as much. That is reasoned, and was not tried.
 
-**Streams for later rounds.** A round that follows a dead proposer's sends its block in parts. That is about one block in fifty.
+**Streams for later rounds.** A round that follows a dead proposer's sends its block in parts. That was about one block in twenty-five among 400.
