@@ -106,8 +106,8 @@ type draft struct {
 
 const (
 	// leastReplay is the log, in bytes, that is never worth a checkpoint by itself.
-	// It is about a minute of the peak, and takes a node a quarter of a minute to apply again.
-	leastReplay = 128 << 20
+	// It is about 40 s of the peak, so that a node which lost its power can catch up well within a minute.
+	leastReplay = 80 << 20
 	// A checkpoint of leastLarge bytes is not followed by another just because an interval ends soon after.
 	leastLarge = 16 << 20
 	// leastUnsaved is the same for changes to the shelf, which wait in memory for one.
