@@ -26,11 +26,11 @@ The last column is what we reckon that each cause could reach without a new desi
 | the rest, mostly seals, of which the benchmark has far more for each question than a cluster | 39.0 | 37.2 | |
 | **all** | **302** | **260** | |
 
-Two more pairs were run in the same way. Neither is near a half.
+More pairs were run in the same way. None is near a half.
 
 | now, as a share of | CPU | serial part | bytes of log |
 |---|---|---|---|
-| fe2fbafc, over the first minute, each on its own log, with 31,000 open at its end | 0.83 | 0.79 | 741 for 964 |
+| fe2fbafc, over the first minute, each on its own log, with 31,000 open at its end, twice | 0.83 and 0.80 | 0.79 and 0.75 | 741 for 964 |
 | 400aa148, on one log with 70,667 open, without the later changes to the kernel | 0.89 | 0.80 | 673 for 887 |
 
 ## Decisions

@@ -106,7 +106,7 @@ type draft struct {
 
 const (
 	// leastReplay is the log, in bytes, that is never worth a checkpoint by itself.
-	// It is about 40 s of the peak, so that a node which lost its power can catch up well within a minute.
+	// It is about 40 s of the peak, so that a node which lost its power can catch up within a minute.
 	leastReplay = 80 << 20
 	// A checkpoint of leastLarge bytes is not followed by another just because an interval ends soon after.
 	leastLarge = 16 << 20
