@@ -5,11 +5,12 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -18,6 +19,7 @@ type styledSite struct {
 	*busySite
 	sheetRequests atomic.Int32
 	rule          atomic.Value
+	latency       time.Duration // of a sheet
 }
 
 func newStyledSite(t *testing.T, sheetsAt, header string) *styledSite {
@@ -33,6 +35,7 @@ func newStyledSite(t *testing.T, sheetsAt, header string) *styledSite {
 			return
 		}
 		s.sheetRequests.Add(1)
+		time.Sleep(s.latency)
 		for line := range strings.Lines(header) {
 			name, value, _ := strings.Cut(strings.TrimSpace(line), ": ")
 			w.Header().Set(name, value)
@@ -53,7 +56,7 @@ func TestASheetIsKeptForAsLongAsItsHeadersAllow(t *testing.T) {
 
 		"": 0, "Cache-Control: max-age=600, no-cache": 0, "Cache-Control: no-store, max-age=600": 0, "Cache-Control: max-age=600\nVary: *": 0, "Expires: 0\nAge: 5": 0,
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		virtual.Test(t, func(t *testing.T) {
 			s := newStyledSite(t, "", header)
 			isStruck := func() bool { return strings.Contains(read(t, s.fetcher, "http://times.example/").Text, "for 31 hours") }
 			isStruck()
@@ -71,7 +74,7 @@ func TestASheetIsKeptForAsLongAsItsHeadersAllow(t *testing.T) {
 }
 
 func TestAReadCanInsistOnLaterSheets(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
 		s, began := newStyledSite(t, "", "Cache-Control: max-age=600"), time.Now()
 		read(t, s.fetcher, "http://times.example/")
 		s.rule.Store(`.old{display:none}`)
@@ -86,10 +89,34 @@ func TestAReadCanInsistOnLaterSheets(t *testing.T) {
 	})
 }
 
+// An appeal that was foreseen reads its pages twice, moments apart, and other hearings go on reading the site.
+func TestReadsShareTheRenewalOfASheet(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := newStyledSite(t, "", "Cache-Control: max-age=600")
+		read(t, s.fetcher, "http://times.example/")
+		s.rule.Store(`.old{display:none}`)
+		time.Sleep(time.Minute)
+		s.latency = time.Second
+		var reads sync.WaitGroup
+		for _, since := range []time.Time{time.Now(), time.Now(), {}} {
+			reads.Go(func() {
+				page := s.fetcher.Read(SheetsSince(t.Context(), since), source.Request{URL: "http://times.example/"})
+				if page.Err() != nil || !since.IsZero() && !strings.Contains(page.Text, "for 31 hours") {
+					t.Errorf("got %q, %v", page.Text, page.Err())
+				}
+			})
+			time.Sleep(s.latency / 4)
+		}
+		if reads.Wait(); s.sheetRequests.Load() != 2*6 {
+			t.Errorf("six sheets and their renewal took %d requests", s.sheetRequests.Load())
+		}
+	})
+}
+
 func TestAPageAndItsOwnSitesSheetsTakeOneTurn(t *testing.T) {
 	const pages = 60
 	for sheetsAt, turns := range map[string]float64{"": pages, "http://static.times.example": pages, "http://other.example": 6 * pages} {
-		synctest.Test(t, func(t *testing.T) {
+		virtual.Test(t, func(t *testing.T) {
 			s, began := newStyledSite(t, sheetsAt, ""), time.Now()
 			for range pages {
 				if err := read(t, s.fetcher, "http://times.example/").Err(); err != nil {
