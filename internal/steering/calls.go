@@ -82,7 +82,7 @@ func (s *Steering) readsLean(v *survey, seats int, q *kernel.Question) bool {
 }
 
 // quickReading is the most that a seat may usually take, apart from its trip to the log, for a site that it has left unread to cost little.
-// It waits for the slower of two readings in place of the middle one of three, which is about a quarter longer.
+// It waits for the slower of two readings in place of the middle one of three, which is about two fifths longer.
 const quickReading = 2500 * time.Millisecond
 
 func (s *Steering) readsQuickly(v *survey) bool {
