@@ -107,6 +107,18 @@ Cover = TypedDict(
 )
 
 
+class Dissent(TypedDict):
+    at: str
+    contract: NotRequired[str]
+    hearing: int
+    question: NotRequired[str]
+
+
+class DissentList(TypedDict):
+    count: int
+    dissents: list[Dissent]
+
+
 class Draw(TypedDict):
     epoch: int
     height: int
@@ -535,6 +547,18 @@ class Windows(TypedDict):
     payer: Window
 
 
+class Work(TypedDict):
+    absences: int
+    dissents: int
+    index: int
+    name: NotRequired[str]
+    operator: str
+    reported: Tokens
+    seats: int
+    tokens: Tokens
+    votes: int
+
+
 class Acknowledgement(TypedDict):
     receipt: Receipt
 
@@ -657,6 +681,19 @@ class OpenProof(TypedDict):
     entry: Proof
     since: Proof
     time: Proof
+
+
+Period = TypedDict(
+    "Period",
+    {
+        "from": str,
+        "last": int,
+        "nonce": str,
+        "owner": str,
+        "proof": Proof,
+        "until": str,
+    },
+)
 
 
 class Policy(TypedDict):
@@ -830,6 +867,13 @@ class TemplateList(TypedDict):
     templates: list[TemplateSummary] | None
 
 
+class Timesheet(TypedDict):
+    closed: bool
+    month: str
+    since: NotRequired[str]
+    validators: list[Work]
+
+
 class WebhookStatus(TypedDict):
     name: str
     payers: NotRequired[list[str] | None]
@@ -844,6 +888,11 @@ class Account(TypedDict):
     app: str
     keepers: list[int] | None
     key: Key
+
+
+class AuditStart(TypedDict):
+    before: NotRequired[Question]
+    period: Period
 
 
 class BatchReply(TypedDict):
