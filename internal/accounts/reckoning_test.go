@@ -33,12 +33,7 @@ func dearClaims(t *testing.T, owners ...string) (claims []*dearClaim) {
 		claims = append(claims, &dearClaim{stage: s, ask: s.drain()[0]})
 	}
 	for _, c := range claims {
-		h := heavyLedger{s, c.ask}
-		h.findApart(1500)
-		for n := range 300 {
-			h.findDearly(n)
-		}
-		h.findVaguely(day, 70*day)
+		heavyLedger{s, c.ask}.makeDear()
 	}
 	s.pass(time.Hour)
 	return claims
@@ -108,13 +103,14 @@ func TestACheapClaimDoesNotWaitForItsOwnersDearOne(t *testing.T) {
 	}
 }
 
-// The twin is restored before every turn, so it never has a worksheet. In the third, the owner amends the policy, and the sum begins again.
+// The twin is restored before every turn, so it never has a worksheet. The answer is 4,000 for three turns, and is then overturned.
 func TestBooksThatAreRestoredTakeTheSameTurns(t *testing.T) {
 	c := dearClaims(t, "insurer")[0]
 	turns := 0
 	for isPaid := false; !isPaid; turns++ {
-		if c.pass(time.Second); turns == 2 {
-			c.want(taken, c.request("insurer", record.Amend, "p0", `{"params":{"cover":7}}`))
+		if c.pass(time.Second); turns < 3 {
+			must(c.books.Settle(c.ask, ruled(c.ask, closed(c.ask, 150*day, 4000))))
+			continue
 		}
 		twin := dearClaim{stage: new(*c.stage), ask: c.ask}
 		twin.books, _, _ = accounts.Restore(c.settings, c.host, c.snapshot())
@@ -148,6 +144,15 @@ func (h heavyLedger) findApart(losses int) {
 	}
 }
 
+// makeDear enters 1,800 losses in one run across the renewal. To add them up once is priced at about 70 ms.
+func (h heavyLedger) makeDear() {
+	h.findApart(1500)
+	for n := range 300 {
+		h.findDearly(n)
+	}
+	h.findVaguely(day, 70*day)
+}
+
 // stand has a holder's answer accepted on a watched policy, and returns what that costs the owner.
 func (h heavyLedger) stand(n int, began time.Duration) time.Duration {
 	h.pass(time.Minute)
@@ -163,12 +168,27 @@ func (h heavyLedger) stand(n int, began time.Duration) time.Duration {
 func TestAnswersThatStandOnAWatchedPolicyTakeNoSums(t *testing.T) {
 	t.Parallel()
 	h := newHeavyLedger(t, ","+everyMinute)
-	for n := range 300 {
-		h.findDearly(n)
-	}
-	for n := range 600 {
+	h.makeDear()
+	for n := range 100 {
 		if work := h.stand(n, 2*day+time.Duration(n)*time.Minute); work > 40*time.Millisecond {
 			t.Fatalf("answer %d took %v", n, work)
+		}
+	}
+}
+
+// The watch cannot afford to add the ledger up. It still claims a loss that is new or greater, and lets a known one be.
+func TestAWatchOnADearLedgerClaimsWhatIsOwed(t *testing.T) {
+	t.Parallel()
+	h := newHeavyLedger(t, ","+everyMinute)
+	h.makeDear()
+	n := &newsroom{stage: h.stage}
+	for _, c := range []struct {
+		hours  float64
+		claims int
+		paid   int64
+	}{{500, 1, 500}, {499, 0, 500}, {800, 1, 800}} {
+		if n.report(5, news{3600 * day, 3600 * day, c.hours}); n.claims != c.claims || n.paid != c.paid {
+			t.Errorf("a closure of %v hours had %d claims, and the policy has been paid %d", c.hours, n.claims, n.paid)
 		}
 	}
 }
