@@ -91,6 +91,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [storm](storm.md) | Share checks among applications, rule once for each class of terms, and pace claims by the seals: 252,000 paid within 90 s. |
 | [watches](watches.md) | A check goes through the kernel like a question, and leaves nothing behind. 40,000 policies checked each minute are paid within 71 s of a story. |
 | [one-sum](one-sum.md) | A policy keeps its losses, and one pure function says what it owes for them all. No money is booked to an incident, so the order of claims cannot matter. |
+| [sums-in-turns](sums-in-turns.md) | No exact sum can be kept cheaply, so a dear claim is worked out over many blocks. It holds up only its own payer. |
 | [watches-and-the-ledger](watches-and-the-ledger.md) | A watch claims every loss that the ledger lacks, even one that pays nothing yet, and asks about each stretch between the known ones. What the ledger cannot pay rightly is refused. |
 | [accounts](accounts.md) | Keep each policy as bytes, so that it holds what it is charged for. A token is a key, the parties never change, and an incident is anchored where it was first paid. |
 | [reading-pages](reading-pages.md) | Keep our own reader, which now weighs class names only after the whole page: two libraries lose more pages, at 8 to 80 times the CPU on the lab's. Count a document's parts before decoding it. |

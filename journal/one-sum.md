@@ -47,7 +47,7 @@ The same count settles the award under each version in a span. Before, those cam
 For a lone loss that is exact, and a property test holds it to that. A month that is claimed twice has the note the second time, since it may hold two losses.
 
 **Work is bounded by refusing the owner.** A claim takes time in proportion to its storm, and across a renewal it can take the square of that. Each step is charged. No final finding may be left out, so the owner's open questions count toward the bound of 2,048 entries before they are acknowledged. One vague loss can join every storm, so all the entries count too ([ONESUM1](bugs/ONESUM1-a-vague-loss-joins-every-storm.md)).
-Claimants and watches are never refused. So a payer with an accomplice among its `askers` can still make a ledger dear, at the accomplice's cost, as can a holder at 20 questions an hour.
+Claimants and watches are never refused. So a payer with an accomplice among its `askers` can still make a ledger dear, at the accomplice's cost, as can a holder at 20 questions an hour. Its claims are then [worked out in turns](sums-in-turns.md).
 
 | the policy has | one claim, in memory |
 |---|---|

@@ -141,7 +141,7 @@ var (
 	ledgerBusy = refusal(Full, "contract", "its owner has as many questions open on it as its ledger could take; retry when some have ended")
 )
 
-// roomInLedger refuses an owner's question that could make a ledger too dear. No final finding is ever left out, so that must be
+// roomInLedger refuses an owner's question that could make a ledger too dear, since its holder's claims would then wait for many turns. No final finding is ever left out, so that must be
 // done now. Under one version, a claim's work only grows as the entries do. Under more it can grow as their square, and a question can add an entry for each version.
 func (c *Contract) roomInLedger(ask *Ask) *Refusal {
 	var account ledger.Account

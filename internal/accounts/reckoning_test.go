@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -180,14 +181,20 @@ func TestAnswersThatStandOnAWatchedPolicyTakeNoSums(t *testing.T) {
 func TestAWatchOnADearLedgerClaimsWhatIsOwed(t *testing.T) {
 	t.Parallel()
 	h := newHeavyLedger(t, ","+everyMinute)
-	h.makeDear()
 	n := &newsroom{stage: h.stage}
+	for _, ask := range h.asked {
+		if ask.Check { // It was opened before there was any news.
+			n.answer(ask, contract.NothingReported)
+			h.books.Ended(ask)
+		}
+	}
+	h.makeDear()
 	for _, c := range []struct {
 		hours  float64
 		claims int
 		paid   int64
 	}{{500, 1, 500}, {499, 0, 500}, {800, 1, 800}} {
-		if n.report(5, news{3600 * day, 3600 * day, c.hours}); n.claims != c.claims || n.paid != c.paid {
+		if n.report(5, news{500 * day, 500 * day, c.hours}); n.claims != c.claims || n.paid != c.paid {
 			t.Errorf("a closure of %v hours had %d claims, and the policy has been paid %d", c.hours, n.claims, n.paid)
 		}
 	}
@@ -202,7 +209,7 @@ func newLongRun(t testing.TB, losses int) heavyLedger {
 }
 
 func TestALongerRunTakesNoMoreOfOneBlock(t *testing.T) {
-	known.Bug(t, "ONESUM5", "one answer took")
+	known.Bug(t, "ONESUM6", "one answer took")
 	short, long := newLongRun(t, 2000).stand(0, 3*day+time.Minute), newLongRun(t, 8000).stand(0, 3*day+time.Minute)
 	if long > 2*short {
 		t.Errorf("one answer took %v on a run of 2,000 losses, and %v on one of 8,000", short, long)

@@ -912,6 +912,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [ONESUM3](ONESUM3-a-surplus-swallows-a-vague-loss.md): an upgrade's surplus swallowed a later loss that was first dated vaguely
 - [ONESUM4](ONESUM4-a-payer-is-its-own-holder.md): a payer that is its own holder has no bound on a claim's work
 - [ONESUM5](ONESUM5-a-keep-cuts-a-month.md): a loss that is dated by a week or a month across a `keep` gets nothing
+- [ONESUM6](ONESUM6-a-long-run-is-read-in-one-block.md): a long run of losses is read and stored within one block
 - [TWIN6](TWIN6-an-appeal-is-not-carried-back.md): a holder's appeal was not carried to the old edition
 - [TWIN7](TWIN7-a-twin-is-paid-after-a-raised-threshold.md): a twin was paid for nothing, if the threshold had just been raised
 - [TWIN1](TWIN1-a-payer-wins-against-itself.md): a payer voided an accepted claim by winning an appeal against itself

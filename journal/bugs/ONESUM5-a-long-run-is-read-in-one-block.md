@@ -1,3 +1,0 @@
-# ONESUM5: x
-
-**Open.**
