@@ -141,6 +141,8 @@ Half of that slope is now the hall, and a quarter is votes that take longer on a
 A proposer expected responses from those who had one in the last block. But a block whose proposer did not wait holds only the stragglers', so the next proposer waited for the very last of those.
 It now expects all who kept up in the last three blocks. The rigs' readers count all validators, and so never had the fault. The mend has a test, and was made after that run.
 
+The next run had the mend, but its hosts stole twice as much time. Its step was 0.51 s, its gain 0.68 and its p99 27 s, so it does not show what the mend gains. Proposers stopped waiting for much of its story.
+
 **The simulator.** `--loop real` has costs that were fitted to that run, and `--loop rules4` the old ones. At 100 validators the first gives a p99 of 18 s, a step of 0.37 s and a gain of 0.60, so it is still too hopeful.
 For three regions it gives 28 s and a step of 1.1 s, which misses the aim of 0.8 s that the rig of real logs meets.
 
