@@ -78,4 +78,4 @@ Seven default validators read real pages, with a quota of 300 calls a minute eac
 ## Fields that only some servers take
 
 A server that refuses `max_completion_tokens`, or charges for its prompt cache, shows that in its first reply. So those are learned too. A list of vendors by name or address would miss every gateway and every Azure deployment.
-None of this has met a vendor's own service. The mocks follow the vendors' documents and their users' reports.
+None of this has met a vendor's own service, or a real local server: `scripts/real-model` now gives its validators default settings, but has not been run to its end. The mocks follow the vendors' documents and their users' reports.

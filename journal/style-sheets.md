@@ -43,3 +43,9 @@ Reading appeals ahead made that worse, since the foreseen task and the real one 
 **The simulator then hid the rest.** On real processes seed 53 still took 32.2, where seeds 51 and 52 took 28.8 and 25.8. The simulator keeps a sheet from the moment that it is asked for.
 A real fetcher did not, so an appeal's real task asked again for sheets that its foreseen task was still fetching. A test of three such reads took 18 requests to renew six sheets.
 Reads now share a renewal. And no appeal is read ahead once the model takes over ten seconds, since its pages are then fetched twice for a gain of one step.
+
+| `real.yaml` on real processes, as it is now | p50 | p99 | fetches a question |
+|---|---|---|---|
+| seed 51 | 30.8 s | 80 s | 24.5 |
+| seed 52 | 27.8 s | 85 s | 25.8 |
+| seed 53 | 30.5 s | 85 s | 28.1 |
