@@ -277,9 +277,12 @@ func eachPart(lots []*lot, do func(*lot) error) ([]*lot, error) {
 	return slices.Concat(parts...), err
 }
 
-func pack(policies []Policy) ([]*lot, error) { return packWithin(policies, record.MaxPolicies) }
+func pack(policies []Policy) ([]*lot, error) {
+	return packWithin(policies, record.MaxPolicies, len(policies))
+}
 
-func packWithin(policies []Policy, bytes int) (lots []*lot, _ error) {
+// packWithin gives each lot at most so many bytes, and so many policies.
+func packWithin(policies []Policy, bytes, most int) (lots []*lot, _ error) {
 	room := 0
 	for i, policy := range policies {
 		if len(policy.Params) == 0 {
@@ -289,7 +292,7 @@ func packWithin(policies []Policy, bytes int) (lots []*lot, _ error) {
 		if err != nil {
 			return nil, fmt.Errorf("contract %s: %w", policy.ID, err)
 		}
-		if len(item)+len(",") > room {
+		if len(item)+len(",") > room || len(lots[len(lots)-1].items) == most {
 			lots, room = append(lots, &lot{first: i}), bytes-len("[")
 		}
 		last := lots[len(lots)-1]

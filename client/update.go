@@ -11,6 +11,9 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
+// rowsInALot is few enough that a node seldom has a lot halved. That is slow, and slow lots go one at a time.
+const rowsInALot = 500
+
 // An Update brings policies that exist to what some rows say, as [PolicyChange.Rows] describes. It takes any number of rows.
 type Update struct {
 	// ChangeCheck says what the update does. Its lists are in no particular order.
@@ -25,7 +28,7 @@ type Update struct {
 // It tells progress how many more rows it has checked, and may do so concurrently.
 func (c *Client) CheckUpdate(ctx context.Context, template string, rows []Policy, progress func(more int)) (*Update, error) {
 	u := &Update{client: c, template: template}
-	lots, err := packWithin(rows, record.MaxPolicies-len(u.body(new(lot))))
+	lots, err := packWithin(rows, record.MaxPolicies-len(u.body(new(lot))), rowsInALot)
 	if err != nil {
 		return nil, err
 	}
