@@ -35,6 +35,21 @@ We also found that an `&` in metadata came back as `\u0026` in exports.
 
 The start of cover decides which it is. The end cannot decide, since a later end may mean either an extension or a fresh limit. `--update` is a flag since, without one, a mistyped id in a file of new policies would change an old policy.
 
+## How long the commands take
+
+Each figure is one run, at the lowest priority on a busy machine. The command and four validators shared three cores. No two policies had the same terms.
+
+| | 100 policies | 100,000 policies |
+|---|---|---|
+| import | 1.4 s | 11 s, and 296 MB |
+| renew each on its own date, in lots of 256 KiB | 1.4 s | 145 s |
+| the same file again, which changes nothing | 1.0 s | 126 s |
+| amend each, in lots of 500 rows | | 38 s, and 233 MB |
+| back-test two years | 0.7 s | 342 s, with 463 s of CPU, and 409 MB |
+
+We guessed that the books would bound an update, but the validators were nearly idle. Each lot of 256 KiB had to be halved twice, which took seven requests in a row, and so the client never dared to send two lots at once. Lots now have 500 rows.
+The checks may still use only a tenth of the hall's time, as every long read does. While the back-test ran on the same cores, a renewal in the new lots had not ended after 70 s. Run again, it made the other 81,000 in 69 s.
+
 ## Back-testing
 
 A simulated network would take hours over the 7.3 million claims of 5,000 policies and four years. Sums of the back-test's own would drift from the rules.
