@@ -122,3 +122,11 @@ Every question's record was checked, and neither run had a wrong answer or a wro
 
 **What is largest now.** In the half minute before the story, the p99 was 15.4 s, with blocks of 0.15 s. In the story it was 21 to 24 s, with blocks of 0.3 s. Over half of such a block is the wait for its proposal, which waits for the halls.
 So the gain is still 0.73, though it now multiplies a much shorter time.
+
+## Three regions, and a quarter more
+
+**The questions, written before the runs.** A proposer no longer waits for the very last straggler after a block that did not wait, and checkpoints come more often. On one set of machines:
+
+1. What is the p99 now, in a run whose validators are all compared at the end?
+2. What does it become in three regions, 80, 150 and 220 ms apart? Streams, flooded seals and eight tellers have met distance only in virtual time.
+3. With a quarter more of the load, the story and the models' slots, what gives way first?
