@@ -24,6 +24,14 @@ These are single runs of `sim --loop real` at 100 validators. Their costs are th
 |---|---|---|---|
 | never | 57,639, 33.6%, 54 s | 57,398, 33.8%, 54 s | none |
 | 1.5 s and 128 | 59,814, 31.1%, 56 s | 62,365, 28.1%, 60 s | 0.06% |
-| **1.75 s and 150** | 60,669, 30.1%, 53 s | 60,151, 30.7%, 55 s | none |
+| 1.75 s and 150 | 60,669, 30.1%, 53 s | 60,151, 30.7%, 55 s | none |
 
 Refusing sooner ends up refusing fewer, since the log stays nearer to its best pace. We first chose 1.5 s, but that refused a little of `peak`, which must never happen.
+
+**1.75 s was still too soon.** On 400 real validators in three regions, the step touched 1.88 s for a few seconds, and the door refused 0.14% of `peak`. The network was already recovering, since the story had ended.
+Votes had also become smaller, so that 150 seats for each validator no longer filled a block. **The door now begins at 2 s and 200 seats,** which is a full block among 400. That has not run on real machines.
+
+| `surge` in sim, on later code: final, refused, p99 | with the costs of rules 4 | with today's costs |
+|---|---|---|
+| 1.75 s and 150 | 63,117, 27.3%, 53 s | 64,023, 26.2%, 45 s |
+| **2 s and 200** | 61,348, 29.3%, 52 s | 64,224, 26.0%, 46 s |

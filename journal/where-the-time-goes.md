@@ -130,3 +130,46 @@ So the gain is still 0.73, though it now multiplies a much shorter time.
 1. What is the p99 now, in a run whose validators are all compared at the end?
 2. What does it become in three regions, 80, 150 and 220 ms apart? Streams, flooded seals and eight tellers have met distance only in virtual time.
 3. With a quarter more of the load, the story and the models' slots, what gives way first?
+
+These are one run each of commit 96f1295f, on one set of machines, which were worse than the third run's. [The run in one place](reports/peak-400-seed-120204.json) **kept every limit of `peak`, and had no violation.**
+[The run in regions](reports/peak-400-regions-120205.json) had no wrong answer or payment, but we stopped it before its validators were compared.
+
+| | one place | its limit | three regions | its limit |
+|---|---|---|---|---|
+| refused | none | | 0.14%, by [the door](a-door-for-the-log.md) | |
+| p99 wait | **26.8 s** | 13.1 s | **42.4 s** | 14.1 s |
+| typical wait | 13.5 s | 8.2 s | 19.1 s | 8.8 s |
+| a step; its limit is an empty block | 0.51 s | 0.13 s | 1.18 s | 0.45 s |
+| the loop's gain | 0.68 | | 0.66 | |
+| **A request: typical, and slowest 1%, s** | | | | |
+| to the log, and back with a proof | 1.3, 1.5 | | 3.4, 3.7 | |
+| hearings | 6.2, 16.6 | | 8.6, 17.8 | |
+| appeal windows | 5.0, 5.1 | | 5.1, 5.5 | |
+| appeals | 0.1, 3.9 | | 0.1, 3.6 | |
+| behind earlier claims on its policy | 0.9, 3.9 | | 2.0, 15.8 | |
+| **A block: half of the validators, 90%, the last, s** | | | | |
+| waiting for its proposal | 0.13, 0.14, 0.33 | | 0.40, 0.44, 0.61 | |
+| receiving and checking it | 0.038, 0.041, 0.050 | | 0.079, 0.094, 0.13 | |
+| prevotes | 0.062, 0.077, 0.20 | | 0.21, 0.24, 0.45 | |
+| precommits | 0.046, 0.062, 0.10 | | 0.15, 0.17, 0.39 | |
+| from its decision to its duties | 0.16, 1.19, 4.2 | | 0.30, 1.3, 10.3 | |
+| **A machine: half, 90%, the last, in percent** | | | | |
+| computing, in programs | 47, 52, 57 | | 44, 48, 55 | |
+| in the kernel | 15, 17, 19 | | 16, 18, 19 | |
+| stolen by its host | 6, 21, 40 | | 7, 21, 49 | |
+| idle while a task waited for the disk | 0.4, 0.5, 0.8 | | 0.3, 0.3, 0.5 | |
+| idle otherwise, waiting for others | 29, 16, 8 | | 31, 19, 6 | |
+| the tunnels' cores, which is sending | 0.5, 0.6, 0.8 | | 0.6, 0.8, 0.9 | |
+| a validator's cores | 1.03, 1.14, 1.28 | | 0.96, 1.04, 1.18 | |
+
+The last validators were again those whose hosts took a tenth to a half of their time. We did not run the quarter more. These machines were short of cores at the peak itself, so it could only have shown that again.
+
+## What stands in the way
+
+The p99 in one place is 1.6 to 2.0 times its limit, and in regions three times.
+
+1. **The tail of slow machines now costs as much as the mean.** The median validator applies a block in 0.16 s, and the slowest tenth take over 1.2 s. In the story, 40 to 80 validators were drawn last, where the pauses explain 8.
+   A hearing with a seat on a slow machine waits for it or calls more seats, so the slowest 1% spend 16.6 s in hearings, against 11.0 s on better machines.
+2. **A validator still uses a whole core,** and the hall is nearly half of that. A question costs about 0.8 of what it did under rules 4, and the aim was half: see [the hall's rows](rows.md) and [what is kept](keeping-for-less.md).
+3. **The models are full during the story.** In sim, that adds about 1.1 s to the p99.
+4. **In regions, half of a block is the wait for its proposal,** and the slowest claims then spend 16 s behind earlier claims on their policies.

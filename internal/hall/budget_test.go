@@ -116,7 +116,7 @@ func TestTheDoorRefusesAShareOfQuestionsOnlyWhileStepsAreLongAndFull(t *testing.
 	}{
 		"quick and full": {blockTime, 300, 0, 0},
 		"long and light": {2500 * time.Millisecond, 20, 0, 0},
-		"long and full":  {2500 * time.Millisecond, 300, 55, 115},
+		"long and full":  {2500 * time.Millisecond, 300, 25, 75},
 	} {
 		s := newLedgerHall(t, 4, func(cfg *hall.Config) { cfg.Steering.MostLive = 1000 })
 		ledgerOwnPolicy(s, "")

@@ -11,9 +11,9 @@ import (
 // only the hall. So a node refuses a share of the new questions once a step is both long and full. A step that is
 // only long is due to distance, or to faulty proposers, and refusing would not shorten it.
 const (
-	longStep = 1750 * time.Millisecond
-	// fullStep is how many seats are called in it, for each validator. Among 400, so many fill most of a block.
-	fullStep = 150
+	longStep = 2 * time.Second
+	// fullStep is how many seats are called in it, for each validator. Among 400, so many fill a block.
+	fullStep = 200
 	// A question is refused by every node or by none for this long, since a client believes a refusal only from two.
 	sameRefusals = 4 * time.Second
 )
