@@ -31,6 +31,28 @@ Each figure is new over old, from one run side by side. Copies of one build diff
 The pad now takes one block of SHA-256 and not two. These runs leave that out, and an earlier profile gave it 2 µs a question. The live heap on the backlog log fell from 856 to 754 MB.
 
 
+## Where it stands
+
+**The aim of a half is missed by far.** These are whole replicas, with all the work on the kernel, [the rest](keeping-for-less.md) and the log's format (`a4a769a2`). Each build recorded its own log.
+They ran by turns, four times each, on two cores of an AMD machine that ran nothing else. Figures are µs, as the median and the range.
+
+| log | | fe2fbafc | now | ratio |
+|---|---|---|---|---|
+| the usual one, seconds 40 to 60, with 31,000 open; for each question | CPU | 232 (218 to 305) | 206 (183 to 223) | 0.89 |
+| | serial | 74 (68 to 101) | 62 (55 to 64) | 0.84 |
+| a log delay of 1.5 s, seconds 50 to 90, with 42,000 open now; for each question that ended | CPU | 243 (227 to 303) | 194 (169 to 208) | 0.80 |
+| | serial | 81 (74 to 102) | 65 (56 to 69) | 0.81 |
+
+The ranges of the first row overlap. With the longer delay, clients send questions again, and the benchmark counts each copy as a question: 188,765 then, and 150,539 now.
+Its own figure for each of those did not move (125 and 126 µs). About 97,000 ended in both logs, so the table divides by those.
+
+**No log of today's rules has 75,000 open.** Under `-loop rules4` there are 33,810, and with five slower variants of it at most 52,328. The steps are fewer, and the door now refuses questions when they are long.
+In the log with the most, only 20,710 were taken while 26,830 ended. In the backlog log of `10f77a56`, 45,589 were taken and 26,644 ended, so a question there had done much less of its work.
+For each one taken, today's build used 253 µs (217 to 367) against 165 (158 to 175), and 91 µs of serial time against 62. For each that ended, it used 195 against 282. Neither compares like with like.
+The only fair figures for a large backlog are those of the one log above.
+
+Instructions were not counted again, so no cause has a budget in them yet. At fe2fbafc a question's seats took 96,000, its votes 120,000, its looks 123,000, its verdict 30,000 and its docket 28,000.
+
 ## What the looks were
 
 A *look* is steering's visit to one hearing. On the open log a question had 7.9 of them, which took 58 µs on a busy core.
