@@ -170,6 +170,6 @@ The p99 in one place is 1.6 to 2.0 times its limit, and in regions three times.
 
 1. **The tail of slow machines now costs as much as the mean.** The median validator applies a block in 0.16 s, and the slowest tenth take over 1.2 s. In the story, 40 to 80 validators were drawn last, where the pauses explain 8.
    A hearing with a seat on a slow machine waits for it or calls more seats, so the slowest 1% spend 16.6 s in hearings, against 11.0 s on better machines.
-2. **A validator still uses a whole core,** and the hall is nearly half of that. A question costs about 0.8 of what it did under rules 4, and the aim was half: see [the hall's rows](rows.md) and [what is kept](keeping-for-less.md).
+2. **A validator still uses a whole core,** and the hall is nearly half of that. A question costs 0.8 to 0.9 of what it did under rules 4, and the aim was half: see [the hall's rows](rows.md) and [what is kept](keeping-for-less.md).
 3. **The models are full during the story.** In sim, that adds about 1.1 s to the p99.
 4. **In regions, half of a block is the wait for its proposal,** and the slowest claims then spend 16 s behind earlier claims on their policies.
