@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/internal/node"
+	"github.com/tallyhall/tallyhall/internal/node/cores"
 	"github.com/tallyhall/tallyhall/internal/node/heap"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
@@ -31,6 +32,7 @@ It exits 6 once the validator has been removed, or its keys have been replaced.`
 				return err
 			}
 			heap.TuneNode(cmd.Context(), len(h.Genesis.Validators))
+			cores.AddSpares()
 			if err = node.Run(cmd.Context(), h, node.Hooks{}); errors.Is(err, node.ErrRemoved) {
 				return exitError{exitRemoved, err}
 			}

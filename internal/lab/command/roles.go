@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/liar/hooks"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/node"
+	"github.com/tallyhall/tallyhall/internal/node/cores"
 	"github.com/tallyhall/tallyhall/internal/node/heap"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
@@ -32,6 +33,7 @@ func labNodeCommand() *cobra.Command {
 				return err
 			}
 			heap.TuneNode(cmd.Context(), len(h.Genesis.Validators))
+			cores.AddSpares()
 			return node.Run(cmd.Context(), h, role)
 		},
 	}

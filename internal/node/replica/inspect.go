@@ -3,7 +3,6 @@ package replica
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/node/cores"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/outbox"
 	"github.com/tallyhall/tallyhall/internal/order"
@@ -166,7 +166,7 @@ func (in *Inspector) Inspect(raw order.Block) (b *Block) {
 	if p := in.preview.Load(); p.shows(raw, e) {
 		b = p.block()
 	} else {
-		b = in.inspect(in.newBlock(raw, e), raw.Entries, runtime.GOMAXPROCS(0))
+		b = in.inspect(in.newBlock(raw, e), raw.Entries, cores.Count())
 	}
 	in.signedFor.Store(new(b.SignedFor))
 	in.responses.onBlock(b)

@@ -2,11 +2,11 @@ package replica
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyhall/tallyhall/internal/node/cores"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -75,7 +75,7 @@ func onEveryCore(jobs int, do func(job int)) {
 		}
 	}
 	var others sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), jobs) - 1 {
+	for range min(cores.Count(), jobs) - 1 {
 		others.Go(work)
 	}
 	work()

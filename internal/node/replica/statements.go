@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/node/cores"
 	"github.com/tallyhall/tallyhall/internal/prefetch"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -129,15 +129,15 @@ type encoder struct {
 }
 
 func (s *statements) addResults(h *hall.Hall, endings []ending) {
-	cores, level := runtime.GOMAXPROCS(0), &s.block.Level
-	for len(s.encoders) < cores {
+	workers, level := cores.Count(), &s.block.Level
+	for len(s.encoders) < workers {
 		s.encoders = append(s.encoders, new(encoder))
 	}
 	firstLeaf := len(level.Leaves)
 	s.endings, level.Leaves = endings, append(level.Leaves, make([]record.Digest, len(endings))...)
 	s.block.Results = slices.Grow(s.block.Results, len(endings))[:len(endings)]
 	var taken atomic.Int64
-	inGroups(endings, cores, func(share []ending) []struct{} {
+	inGroups(endings, workers, func(share []ending) []struct{} {
 		own := s.encoders[taken.Add(1)-1]
 		ended := func(n int) *certificate.Question { return share[n].question }
 		h.Show(len(share), ended, func(n int, _ *certificate.Question) {
