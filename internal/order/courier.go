@@ -245,7 +245,7 @@ func (c *courier) silent(height, turn int64) bool {
 	limit := c.progress.get().answerLimit
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return !r.asked.IsZero() && time.Since(r.asked) > limit
+	return !r.asked.IsZero() && r.waited(r.asked) > limit
 }
 
 // rollCall returns the stands at this node's height that members have taken since the given

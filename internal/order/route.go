@@ -12,6 +12,10 @@ import (
 // far longer to notice that a partition has healed.
 const answerPatience = 2 * time.Second
 
+// A question waits behind the offers that were sent before it. So an answer is not late until a long offer has had time to cross the slowest
+// link, which is a quarter of 1 Mbit/s. To hang up sooner and send it again would fill that link for good.
+const longOffer, slowestLink, longestCrossing = 16 << 10, 30_000, 20 * time.Second
+
 type routeState int
 
 const (
@@ -31,6 +35,7 @@ type route struct {
 	bytes    int
 	asked    time.Time // of the oldest unanswered question, or zero
 	answered time.Time
+	crossing time.Time // until when long offers may still be on their way
 	polled   time.Time  // when [Comet.Frontier] last asked
 	stand    stand      // the last answer
 	asOf     time.Time  // when its question left, after all that was queued before
@@ -48,8 +53,15 @@ func (r *route) send(f frame) {
 	if r.bytes < maxGuestBytes {
 		r.outbox, r.bytes = append(r.outbox, f), r.bytes+len(f)
 	}
+	if len(f) >= longOffer {
+		left := max(time.Until(r.crossing), 0) + time.Duration(len(f))*time.Second/slowestLink
+		r.crossing = time.Now().Add(min(left, longestCrossing))
+	}
 	signal(r.wake)
 }
+
+// waited returns for how long the member could have answered something that was sent at a time. The caller holds mu.
+func (r *route) waited(sent time.Time) time.Duration { return time.Since(later(sent, r.crossing)) }
 
 // ask says where this node stands if it is making a roll call, and nowhere otherwise.
 func (r *route) ask(from position) {
@@ -116,7 +128,9 @@ func (r *route) run(ctx context.Context, dial func() (*mesh.Link, error)) {
 		} else {
 			r.takeOutbox(new(questions))
 		}
-		r.setState(routeIdle)
+		r.mu.Lock()
+		r.state, r.crossing = routeIdle, time.Time{}
+		r.mu.Unlock()
 		sleep(ctx, 50*time.Millisecond)
 	}
 }
@@ -137,7 +151,7 @@ func (r *route) deliver(link *mesh.Link, unanswered *questions) {
 		case <-r.wake:
 		}
 		r.mu.Lock()
-		silent := !r.asked.IsZero() && min(time.Since(r.asked), time.Since(opened)) > link.Stretch(answerPatience)
+		silent := !r.asked.IsZero() && r.waited(later(r.asked, opened)) > link.Stretch(answerPatience)
 		r.mu.Unlock()
 		if silent {
 			signal(r.wake)
@@ -157,6 +171,9 @@ func (r *route) readAnswers(link *mesh.Link, unanswered *questions) {
 		r.asked, r.answered, r.stand, r.answerer = time.Time{}, time.Now(), standIn(f), link
 		if len(*unanswered) > 0 {
 			r.asOf, *unanswered = (*unanswered)[0], (*unanswered)[1:]
+		}
+		if len(*unanswered)+len(r.outbox) == 0 { // A question follows every long offer.
+			r.crossing = time.Time{}
 		}
 		r.mu.Unlock()
 	}

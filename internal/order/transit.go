@@ -62,7 +62,7 @@ func (t transit) sweep() {
 		t[id] = slices.DeleteFunc(passages, func(p passage) bool {
 			p.by.mu.Lock()
 			defer p.by.mu.Unlock()
-			return p.by.state != routeLinked || time.Since(p.sent) > keptOffer
+			return p.by.state != routeLinked || p.by.waited(p.sent) > keptOffer
 		})
 		if len(t[id]) == 0 {
 			delete(t, id)
@@ -74,5 +74,5 @@ func (t transit) sweep() {
 func (p passage) isUnderWay() bool {
 	p.by.mu.Lock()
 	defer p.by.mu.Unlock()
-	return p.by.asOf.Before(p.sent) && time.Since(p.sent) < answerPatience
+	return p.by.asOf.Before(p.sent) && p.by.waited(p.sent) < answerPatience
 }
