@@ -2,7 +2,7 @@ package signatures
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
+	secret "crypto/rand"
 	"crypto/sha512"
 	"encoding/binary"
 	"math/bits"
@@ -92,24 +92,24 @@ func (g *group) holds() bool {
 	return sumIsSmall(g.weigh(), len(g.equations))
 }
 
-// weigh returns the terms of one weighted sum of the equations. The weights have 127 bits and
-// are a hash of all the equations, so no forger can make errors cancel.
+// weightBits is one short of whole digits, since a factor could otherwise carry into one more.
+const weightBits = 79
+
+// weigh returns the terms of one weighted sum of the equations. The weights are drawn afresh, and nobody else learns them. So a forger cannot
+// search for errors that cancel: each try takes a place on the log, and passes once in 2^79. Weights that were a hash of the equations would need 128 bits.
 //
 // Libraries do the same, but give each equation a term of its own for its key. A
 // block has few keys and many requests, and one term a key saves over half the work.
 func (g *group) weigh() []lanes.Term {
-	equations, transcript := g.equations, sha256.New()
-	for i := range equations {
-		transcript.Write(equations[i].k[:]) // It covers R, A and the message.
-		transcript.Write(equations[i].s[:])
-	}
-	random := rand.NewChaCha8([32]byte(transcript.Sum(nil)))
+	var seed [32]byte
+	secret.Read(seed[:])
+	equations, random := g.equations, rand.NewChaCha8(seed)
 
 	var ofBase weightedSum
 	terms, ofKeys, places := append(g.terms[:0], make([]lanes.Term, len(equations))...), g.ofKeys[:0], g.places
 	clear(places)
 	for i := range equations {
-		e, w := &equations[i], weight{random.Uint64(), random.Uint64() >> 1} // With all its bits, it could carry into one more digit.
+		e, w := &equations[i], weight{random.Uint64(), random.Uint64() >> (128 - weightBits)}
 		terms[i].Point = e.r
 		putWords(terms[i].Factor[:], w[:])
 		place, seen := places[e.a]
