@@ -55,7 +55,7 @@ func (j *Judge) OnForeseen(now time.Time, duties []kernel.Duty) {
 	for _, duty := range duties {
 		stage := appeal{duty.Asker.ID, duty.Stage}
 		isCalled := j.byHearing[duty.Hearing] != nil || j.spoken.Contains(duty.Hearing)
-		if duty.Kind != kernel.Sit || duty.Offered != nil || isCalled || j.crowded() || j.foreseen.Contains(stage) {
+		if duty.Kind != kernel.Sit || duty.Offered != nil || isCalled || j.crowded() && (kFore == 0 || !duty.Appeal) || j.foreseen.Contains(stage) {
 			continue
 		}
 		if duty.Hearing == 0 {

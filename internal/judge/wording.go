@@ -214,7 +214,7 @@ func (j *Judge) firstReply(t *task, q *query) *Call {
 // racers returns how many times.
 func (j *Judge) racers(t *task, q *query) int {
 	switch {
-	case t.Thrifty, len(q.form.Judgment.Proposed) > record.MaxWording, j.crowded():
+	case t.Thrifty, len(q.form.Judgment.Proposed) > record.MaxWording, j.crowded() && kRace == 0:
 		return 1
 	case t.Appeal:
 		return len(q.calls)

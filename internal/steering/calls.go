@@ -65,7 +65,7 @@ func (s *Steering) isUrgent(v *survey, p *plan, seats int, q *kernel.Question) b
 		return false
 	}
 	hasText := v.Judged() && !p.Sure // One that starts sure has saved a call.
-	return v.Seats() > 0 || hasText || s.k.Docket(q) > 4*s.settings.BusyDocket
+	return v.Seats() > 0 && (kQuiet == 0 || s.k.Docket(q) > s.settings.BusyDocket || kQuiet == 2 && seats <= 20) || hasText || s.k.Docket(q) > 4*s.settings.BusyDocket
 }
 
 // readsLean reports whether all the seats of a call should read no more sites than they must.
@@ -75,7 +75,7 @@ func (s *Steering) readsLean(v *survey, seats int, q *kernel.Question) bool {
 		return true
 	case v.Appeal():
 		return false
-	case seats > wideCall, s.hasSlack(v, q) && s.readsQuickly(v):
+	case seats > wideCall, kLean > 0 && s.hasSlack(v, q) && s.readsQuickly(v):
 		return true
 	}
 	return seats > s.settings.LeanAbove && !s.hot(q)

@@ -6,7 +6,7 @@ import "github.com/tallyhall/tallyhall/internal/kernel"
 // It changes nothing. It returns none while hearings may have to wait for their turns or for credit.
 func (s *Steering) ForeseeAppeal(h *kernel.Hearing) []kernel.Duty {
 	q := h.Waiting()[0]
-	if !s.callsAtOnce() || s.k.Held(q) {
+	if !s.callsAtOnce() && kFore == 0 || s.k.Held(q) {
 		return nil
 	}
 	seats, spare, urgent := s.firstCall(h, q)

@@ -155,7 +155,7 @@ func (s *Steering) members(yield func(record.Validator, *Validator) bool) {
 func (s *Steering) dark() bool { return 5*s.is.Present < 2*s.k.Roster().Size() }
 
 // pressed reports whether most models have a queue, so that a spare seat would slow the others.
-func (s *Steering) pressed() bool { return s.is.Pressure > s.is.Step.Usual/4 }
+func (s *Steering) pressed() bool { return s.is.Pressure > max(s.is.Step.Usual/4, Clock(kPress)*1e6) }
 
 // Swamped reports whether the validators are so far behind with their work that some new questions
 // should be refused. A node does that by its own queue too, but a lying one would not.

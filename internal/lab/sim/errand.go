@@ -76,7 +76,7 @@ func (e *errand) still(do func()) func() {
 
 func (cs *clients) try(node int, e *errand) {
 	e.node, e.sent = node, cs.now
-	cs.after(patience<<min(e.unheard, 2), e.still(func() {
+	cs.after(kPat<<min(e.unheard, 2), e.still(func() {
 		e.unheard++
 		cs.answer(e, noReply)
 	}))
@@ -102,7 +102,7 @@ func (cs *clients) receive(e *errand) {
 		digest := e.request.Digest()
 		cs.unanswered[digest] = append(cs.unanswered[digest], e)
 		cs.carry(e.node, e.request)
-		if e.request.Kind == record.Appeal && cs.liars[e.node] == nil {
+		if kFlood > 0 && e.request.Kind == record.Appeal && cs.liars[e.node] == nil {
 			cs.flooded.add(cs.now+cs.timetable.delay/2, &e.request)
 		}
 	}
