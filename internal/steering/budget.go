@@ -120,12 +120,12 @@ const (
 // frugal reports whether so much of the budget is being spent that processors are short. More seats then slow every
 // step of every question, and make others late.
 func (s *Steering) frugal() bool {
-	return 100*s.is.Budget.Lately > int64(frugalShare*s.seatRate())*spendingMemory.Milliseconds()
+	return 100*s.is.Budget.Lately > kFrugal*int64(s.seatRate())*spendingMemory.Milliseconds()
 }
 
 // leeway is how much longer than usual a late seat is waited for.
 func (s *Steering) leeway() Clock {
-	return max(s.is.Budget.Delay, Clock(oneIf(s.frugal()))*frugalLeeway)
+	return max(s.is.Budget.Delay, Clock(oneIf(s.frugal()))*kLeeway)
 }
 
 // middleStatement returns the median of what validators have said of themselves, or 0 if liars could be half of those who have.

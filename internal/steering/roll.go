@@ -40,7 +40,7 @@ func (s *Steering) Sealed(height uint64) {
 func (r *roll) advance(now certificate.Moment, grace Clock) {
 	for ; r.Called < len(r.Seals); r.Called++ {
 		next := &r.Seals[r.Called]
-		if now.Clock < next.SealedClock+grace || now.Height < next.SealedHeight+graceBlocks {
+		if now.Clock < next.SealedClock+grace || now.Height < next.SealedHeight+kBlocks {
 			break
 		}
 		next.Due = now.Clock

@@ -16,9 +16,10 @@ type Validator struct {
 	Heard    uint64 // the highest block that it is known to have applied
 	Advanced Clock  // when that last rose
 	Current  Clock  // when that block was last recent enough
-	Late     bool   // it is behind the others
-	Absent   bool   // it has stopped signing seals, or is well behind the others
-	Behind   bool   // it is absent, but goes on applying blocks
+	Lagged   Clock
+	Late     bool // it is behind the others
+	Absent   bool // it has stopped signing seals, or is well behind the others
+	Behind   bool // it is absent, but goes on applying blocks
 	Health   record.Health
 	Reported Clock  // when it last gave its health,
 	AsOf     uint64 // and the last block that it had applied then
@@ -85,15 +86,22 @@ func (s *Steering) place(v *Validator) {
 	v.Current = max(v.Current, s.is.Roll.current(v.Heard, s.now.Clock))
 	lag, allowed := s.now.Clock-v.Current-s.is.Pressure, s.is.Budget.Delay // Any who took its place would have queues that long.
 	if v.Advanced > s.is.Roll.latest().SealedClock {
-		allowed = max(allowed, shortLag)
+		allowed = max(allowed, kLag)
 	}
 	v.Late, v.Absent = lag > 0, lag > allowed
+	if kNoPress > 0 {
+		v.Late = s.now.Clock > v.Current
+	}
+	if v.Late && !v.Absent {
+		v.Lagged = s.now.Clock
+	}
+	v.Late = v.Late || v.Lagged > 0 && s.now.Clock < v.Lagged+kHold
 	v.Behind = v.Absent && v.Advanced > v.Current && s.now.Clock < v.Advanced+s.lastChance()
 }
 
 // callRoll finds who is away, and returns those who have just gone.
 func (s *Steering) callRoll() (leavers filter) {
-	s.is.Roll.advance(s.now, max(percent(s.is.Step.Usual, s.settings.Grace), leastGrace))
+	s.is.Roll.advance(s.now, max(percent(s.is.Step.Usual, s.settings.Grace), kGrace))
 	var backlogs []Clock
 	s.is.Present, s.anyQueue = 0, false
 	for number, v := range s.members {
@@ -155,7 +163,7 @@ func (s *Steering) members(yield func(record.Validator, *Validator) bool) {
 func (s *Steering) dark() bool { return 5*s.is.Present < 2*s.k.Roster().Size() }
 
 // pressed reports whether most models have a queue, so that a spare seat would slow the others.
-func (s *Steering) pressed() bool { return s.is.Pressure > s.is.Step.Usual/4 }
+func (s *Steering) pressed() bool { return s.is.Pressure > max(s.is.Step.Usual/4, kPress) }
 
 // Swamped reports whether the validators are so far behind with their work that some new questions
 // should be refused. A node does that by its own queue too, but a lying one would not.

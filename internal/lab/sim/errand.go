@@ -94,7 +94,7 @@ func (cs *clients) receive(e *errand) {
 		cs.answer(e, noConnection)
 	case cs.deceives(e.node):
 		cs.answer(e, cs.madeUp(e.node, http.StatusAccepted))
-	case cs.lags[e.node] > maxLag:
+	case cs.lags[e.node] > kDoor:
 		cs.answer(e, notSure)
 	case isNew && cs.turnsAway(e):
 		cs.answer(e, check.Event{Code: http.StatusTooManyRequests})

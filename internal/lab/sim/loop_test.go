@@ -37,7 +37,7 @@ func TestALoopTakesOnlyCostsThatItKnows(t *testing.T) {
 	if l := must(ParseLoop("far=240ms,lobby=true")); l.Far != 240*time.Millisecond || !l.Lobby || l.Spread != must(ParseLoop("real")).Spread {
 		t.Errorf("got %+v", l)
 	}
-	for _, bad := range []string{"fast", "far=-1s", "cap=0", "early=-1", "backlog=NaN", "far=soon"} {
+	for _, bad := range []string{"fast", "far=-1s", "cap=0", "early=-1", "backlog=NaN", "far=soon", "thin=0", "stolen=1", "stolen=NaN"} {
 		if _, err := ParseLoop(bad); err == nil {
 			t.Errorf("%q was taken", bad)
 		}

@@ -40,6 +40,8 @@ func (cs *clients) look(c *claim) {
 		cs.turnAway(c, cs.madeUp(w.node, http.StatusOK))
 	case cs.faults.down[w.node].Cover(cs.now):
 		cs.turnAway(c, noConnection)
+	case kLeave > 0 && cs.lags[w.node] > kLeave:
+		cs.turnAway(c, notSure)
 	case !cs.current(w.node) || !over && cs.now < w.sure:
 		cs.after(2*breather, func() { cs.look(c) })
 	case over:
