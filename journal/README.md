@@ -156,6 +156,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [cost-of-a-page](cost-of-a-page.md) | Run patterns as automata, tokenise in place, and read pages and replies in bursts. A page costs 0.6 of what it did. |
 | [desk-cpu](desk-cpu.md) | Stop tuning fetches and model calls: they were a tenth of a core, not the third that we believed. |
 | [cheaper-pages](cheaper-pages.md) | A real page takes half the time, with the same text out. Style sheets were half of it. The lab's small pages gained little. |
+| [seat-work](seat-work.md) | Half of the rise in fetches is appeals that read early, and stays. The same bytes are parsed once, and a small page takes a sixth less. |
 
 ## Testing and attacking it
 

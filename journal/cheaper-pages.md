@@ -27,7 +27,7 @@ The shares below are of the profile before any change. The changes were not time
 | Regular expressions in a reply's numbers and dates | half of a reply | `web/dfa` now rules out a text before package regexp searches it |
 
 A small page is now parsed on the goroutine that fetched it. It cannot take ten seconds, so it needs no second goroutine to be abandoned on.
-On real validators that gained nothing: it saved 0.2% of CPU, and the deeper stack now has to grow, which costs 0.5%. A larger `errand.GrowStack` for fetches may get that back, and has not been tried.
+On real validators that gained nothing: it saved 0.2% of CPU, and the deeper stack now has to grow, which costs 0.5%. A larger `errand.GrowStack` for fetches might get that back. The desk [now keeps its goroutines](seat-work.md#goroutines-that-are-kept) instead.
 
 **Wrong guess.** We expected the tokenizer to dominate, since most of a real page is scripts and markup. It was 6%. Style sheets were half, and a few pages with large inline sheets made most of that.
 

@@ -37,6 +37,7 @@ const (
 type links struct {
 	role      role
 	styles    []article.Sheet // a sheet's own rules; or those given to a page, once hasSheets
+	stylesID  string          // differs if those do, among all that one fetcher has parsed
 	hasSheets bool
 
 	sheets []string // the addresses of those that it links or imports. A page that lacks them is not read yet
@@ -68,12 +69,12 @@ func assemble(request source.Request, as role, parse func(*links) source.Page, l
 		return d
 	}
 	if len(d.sheets) > 0 {
-		styles, failed := loadSheets(d.sheets, load)
+		sheets, failed := loadSheets(d.sheets, load)
 		if failed != nil {
 			failed.URL = request.URL
 			return document{Page: *failed}
 		}
-		d = parseWith(links{role: as, styles: styles, hasSheets: true})
+		d = parseWith(links{role: as, styles: sheets.styles, stylesID: sheets.stylesID, hasSheets: true})
 	}
 	most := maxFrames
 	if as == asFrame {
@@ -97,10 +98,10 @@ func loadAll(like source.Request, addresses []string, as role, load loader) []do
 
 // loadSheets fails unless each sheet is read or missing, since one that is not read may strike out any word.
 // A host of fonts hides nothing, so it may forbid robots.
-func loadSheets(addresses []string, load loader) (styles []article.Sheet, failed *source.Page) {
+func loadSheets(addresses []string, load loader) (all links, failed *source.Page) {
 	for done := 0; done < len(addresses); {
 		if len(addresses) > maxSheets {
-			return nil, new(source.Failed("", source.Unreadable, fmt.Sprintf("it has over %d style sheets", maxSheets)))
+			return links{}, new(source.Failed("", source.Unreadable, fmt.Sprintf("it has over %d style sheets", maxSheets)))
 		}
 		next := addresses[done:]
 		done = len(addresses)
@@ -108,12 +109,13 @@ func loadSheets(addresses []string, load loader) (styles []article.Sheet, failed
 			isSpared := sheet.Reason == source.Robots && ofFonts.MatchString(next[i])
 			if sheet.Outcome == source.Unavailable && !isSpared {
 				sheet.Detail = strings.TrimSuffix(fmt.Sprintf("its style sheet %.200s: %s", next[i], sheet.Detail), ": ")
-				return nil, &sheet.Page
+				return links{}, &sheet.Page
 			}
-			styles, addresses = append(styles, sheet.styles...), appendNew(addresses, sheet.sheets...)
+			all.styles, all.stylesID = append(all.styles, sheet.styles...), all.stylesID+sheet.stylesID
+			addresses = appendNew(addresses, sheet.sheets...)
 		}
 	}
-	return styles, nil
+	return all, nil
 }
 
 var ofFonts = regexp.MustCompile(`^https?://((web)?fonts?\.[^/]+|[^/]*\.(typekit\.net|fontawesome\.com|typography\.com|fonts\.net|myfonts\.net))/`)

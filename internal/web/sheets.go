@@ -51,6 +51,7 @@ func (f *Fetcher) sheetOf(ctx context.Context, request source.Request, d downloa
 	if known, isKnown := f.sheets.get(key); isKnown || len(d.body) == 0 {
 		*l = known
 	} else if page = f.pageOf(ctx, request, d, l); page.Outcome == source.Read {
+		l.stylesID = fmt.Sprintf("%d,", f.lastSheet.Add(1))
 		f.sheets.put(key, *l, len(key)+2*len(fmt.Sprint(*l))+copyOverhead)
 	}
 	if page.Outcome == source.Read && d.life > 0 {

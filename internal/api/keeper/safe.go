@@ -231,7 +231,9 @@ func (s *safe) indexedSize() (int64, error) {
 // the last one ends. It trusts no length that its checksum does not bear out, so
 // one damaged entry hides no other.
 func scan(file io.ReaderAt, from, to int64, visit func(slot, *Entry) error) (end int64, err error) {
-	rest := bufio.NewReaderSize(io.NewSectionReader(file, from, to-from), 8*maxEntry)
+	rest := scanners.Get().(*bufio.Reader)
+	defer scanners.Put(rest)
+	rest.Reset(io.NewSectionReader(file, from, to-from))
 	end = from
 	for at := from; at < to; {
 		ahead, err := rest.Peek(int(min(maxEntry, to-at)))
@@ -257,6 +259,9 @@ func scan(file io.ReaderAt, from, to int64, visit func(slot, *Entry) error) (end
 	}
 	return end, nil
 }
+
+// scanners keep their buffers, since a repair scans a few entries at a time.
+var scanners = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 8*maxEntry) }}
 
 // decode returns nil for an entry that has been destroyed, or damaged.
 func decode(stored []byte) *Entry {

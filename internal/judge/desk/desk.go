@@ -64,7 +64,7 @@ type Desk struct {
 	hurry   chan struct{} // ends the pause
 	then    []func()      // only for Run
 	stopped chan struct{}
-	errands sync.WaitGroup
+	errands errand.Crew
 
 	hogs    atomic.Pointer[[]string]
 	backlog atomic.Int64
@@ -145,7 +145,7 @@ func (d *Desk) Counts() Counts {
 
 // Run works until the context ends, and leaves nothing in flight. Call it once.
 func (d *Desk) Run(ctx context.Context) {
-	defer d.errands.Wait()
+	defer d.errands.Close()
 	defer close(d.stopped)
 	defer close(d.unsaved)
 	d.errands.Go(d.saveAndCommit)
@@ -234,7 +234,6 @@ func (d *Desk) saveAndCommit() {
 }
 
 func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
-	errand.GrowStack()
 	page := d.web.Read(web.SheetsSince(web.Ranked(web.For(ctx, f.For()), uint64(f.Oldest)), f.SheetsSince), f.Request)
 
 	d.counting.Lock()
@@ -252,7 +251,6 @@ func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
 }
 
 func (d *Desk) call(ctx context.Context, c *judge.Call, hearing record.HearingID, payer string) {
-	errand.GrowStack()
 	reply, spent, err := Ask(ctx, d.model, c)
 	d.countCall(c, spent, err)
 	d.post(func(now time.Time) {

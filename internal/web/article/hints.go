@@ -132,17 +132,20 @@ func (o *outline) weigh(without setting) {
 	for i := range o.parts {
 		o.parts[i].prose, o.parts[i].stamps = 0, 0
 	}
-	for _, l := range o.lines {
-		if o.around(l)&without == 0 {
-			o.parts[l.part].prose += proseIn(l)
+	for i := range o.lines {
+		l := &o.lines[i]
+		p := &o.parts[l.part]
+		if p.within&without == 0 {
+			p.prose += proseIn(*l)
 		}
-		if o.around(l)&(comments|teaser|clutter) == 0 && l.isStamp {
-			o.parts[l.part].stamps++
+		if p.within&(comments|teaser|clutter) == 0 && l.isStamp {
+			p.stamps++
 		}
 	}
 	for i := len(o.parts) - 1; i > 0; i-- {
-		o.parts[o.parts[i].parent].prose += o.parts[i].prose
-		o.parts[o.parts[i].parent].stamps += o.parts[i].stamps
+		p := &o.parts[i]
+		parent := &o.parts[p.parent]
+		parent.prose, parent.stamps = parent.prose+p.prose, parent.stamps+p.stamps
 	}
 }
 

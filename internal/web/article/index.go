@@ -85,7 +85,11 @@ func (t *tree) named(wanted name) (found []*html.Node) {
 func (t *tree) search(wanted name) (found []*html.Node) {
 	for _, n := range t.elements {
 		switch {
-		case !wanted.mayBeOf(n):
+		case wanted.kind == 0:
+			if n.Data == wanted.text {
+				found = append(found, n)
+			}
+		case len(n.Attr) == 0, !wanted.mayBeOf(n):
 		case wanted.kind != '.':
 			found = append(found, n)
 		default:

@@ -169,7 +169,15 @@ func operatorBefore(n *html.Node) string {
 	if n.Data == "msqrt" {
 		return "√"
 	}
-	operator := operators[n.Parent.Data]
+	var operator string
+	switch n.Parent.Data {
+	case "mfrac":
+		operator = "/"
+	case "msup":
+		operator = "^"
+	case "msub":
+		operator = "_"
+	}
 	for other := n.PrevSibling; other != nil && operator != ""; other = other.PrevSibling {
 		if other.Type == html.ElementNode {
 			return operator
@@ -177,5 +185,3 @@ func operatorBefore(n *html.Node) string {
 	}
 	return ""
 }
-
-var operators = map[string]string{"mfrac": "/", "msup": "^", "msub": "_"}

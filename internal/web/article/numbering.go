@@ -30,7 +30,7 @@ func (s *sifter) numberingOf(list *html.Node) *numbering {
 			if item.DataAtom != atom.Li {
 				continue
 			}
-			switch own, _ := s.settingOf(item, s.actingTag(item)); {
+			switch own, _ := s.settingOf(item, s.actingTag(item), s.marks[item]); {
 			case own&wavering != 0:
 				c.guesses++
 			case own&absent == 0:

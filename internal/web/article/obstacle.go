@@ -67,8 +67,28 @@ var (
 var (
 	shellPhrases = []string{"enable javascript", "requires javascript", "javascript is required", "javascript is disabled", "turn on javascript", "javascript enabled"}
 	waiting      = dfa.MustCompile(`(?m)^(loading|please wait|redirecting)[\pL ]{0,30}(\.\.\.|…)$|^loading\.?$|\{\{.*\}\}`)
-	emptyMount   = dfa.MustCompile(`id=["']?(root|app|__next|__nuxt|___gatsby)["']?[^<>]*>\s*</|<app-root[^<>]*>\s*</`)
+	emptyMount   = dfa.MustCompile(`id=` + mountNames + `["']?[^<>]*>\s*</|<app-root[^<>]*>\s*</`)
+	namesMount   = dfa.MustCompile(`^` + mountNames)
 )
+
+const mountNames = `["']?(root|app|__next|__nuxt|___gatsby)`
+
+// hasEmptyMount looks first at what follows each equals sign, which spares most pages a search through every byte.
+func hasEmptyMount(page []byte) bool {
+	for value := range bytes.SplitSeq(page, []byte("=")) {
+		if namesMount.Match(value) {
+			return emptyMount.Match(page)
+		}
+	}
+	return hasMark(page, "app-root") && emptyMount.Match(page)
+}
+
+var beginsAsWaiting = dfa.MustCompile(`^(?i:lo|pl|re)`)
+
+// mayBeWaiting spares nearly every line the lower case and the search that [waiting] needs.
+func mayBeWaiting(line []byte) bool {
+	return beginsAsWaiting.Match(line) || bytes.IndexByte(line, '{') >= 0 || bytes.IndexByte(line, '\n') >= 0
+}
 
 // obstacle returns the reason why a page's text is not what its address stands
 // for. A model would call such a text silent, and silence can deny a claim.
@@ -98,7 +118,7 @@ func (o *outline) obstacle(page []byte, headline, text string) error {
 		return source.BotWall
 	case strings.TrimSpace(body) == "" || isBare && o.head.scripts:
 		return source.EmptyShell
-	case len(body) <= maxShell && (slices.ContainsFunc(shellPhrases, says) || o.head.scripts && (waiting.MatchString(body) || emptyMount.Match(page))):
+	case len(body) <= maxShell && (slices.ContainsFunc(shellPhrases, says) || o.head.scripts && (waiting.MatchString(body) || hasEmptyMount(page))):
 		return source.EmptyShell
 	}
 	return nil

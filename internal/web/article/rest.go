@@ -71,7 +71,8 @@ func (o *outline) box(own []line) []bool {
 	}
 	isDeclared := slices.ContainsFunc(own, func(l line) bool { return l.in&declared != 0 })
 	within := make([]bool, len(o.parts))
-	for i, p := range o.parts {
+	for i := range o.parts {
+		p := &o.parts[i]
 		within[i] = i == outer || within[p.parent]
 		if isDeclared {
 			within[i] = p.within&declared != 0

@@ -1,6 +1,9 @@
 package article
 
-import "strings"
+import (
+	"strings"
+	"unicode/utf8"
+)
 
 // These find where each kind of token ends. All return the length of the text if it ends first.
 
@@ -15,6 +18,7 @@ const (
 	capital
 	null
 	carriageReturn
+	unusual // a control character, or no ASCII
 )
 
 var kindOfByte = func() [256]uint16 {
@@ -22,8 +26,13 @@ var kindOfByte = func() [256]uint16 {
 		' ': space, '\t': space, '\n': space, '\f': space, '\r': space | carriageReturn,
 		'/': slash, '>': closer, '=': equals, '"': quote, '\'': quote, '&': ampersand, 0: null,
 	}
-	for c := 'A'; c <= 'Z'; c++ {
-		kinds[c] = capital
+	for c := range kinds {
+		switch {
+		case isCapital(byte(c)):
+			kinds[c] = capital
+		case c < ' ' || c >= utf8.RuneSelf:
+			kinds[c] |= unusual
+		}
 	}
 	return kinds
 }()
@@ -96,7 +105,12 @@ func beginsTag(s string) bool {
 }
 
 func endOfText(s string) int {
-	for i := findByte(s, 0, '<'); i+1 < len(s); i = findByte(s, i+1, '<') {
+	for i := 0; i+1 < len(s); i++ {
+		if s[i] != '<' { // Tags often follow each other, and a search costs more than reading one.
+			if i = findByte(s, i, '<'); i+1 >= len(s) {
+				break
+			}
+		}
 		if beginsTag(s[i:]) || s[i+1] == '!' || s[i+1] == '?' {
 			return i
 		}
@@ -114,9 +128,9 @@ func endOfComment(s string) int {
 	return len(s)
 }
 
-// holderOfRawText returns a name in lower case, or "" if that element may hold others.
+// holderOfRawText returns a name that is in lower case, or "" if that element may hold others.
 func holderOfRawText(name string) string {
-	switch name = keyOf(name); name {
+	switch name {
 	case "iframe", "noembed", "noframes", "noscript", "plaintext", "script", "style", "textarea", "title", "xmp":
 		return name
 	}

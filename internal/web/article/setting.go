@@ -109,8 +109,7 @@ func settingOfStyle(style *style) setting {
 }
 
 // settingOf returns what an element and its marks say of it.
-func (s *sifter) settingOf(n *html.Node, tag atom.Atom) (own setting, more extras) {
-	marks := s.marks[n]
+func (s *sifter) settingOf(n *html.Node, tag atom.Atom, marks setting) (own setting, more extras) {
 	isMuted, isIcon, holdsFacts := false, tag == atom.I, false
 	for _, a := range n.Attr {
 		if tag == n.DataAtom && (strings.HasPrefix(a.Key, "aria-col") || strings.HasPrefix(a.Key, "aria-row")) {

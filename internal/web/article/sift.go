@@ -39,6 +39,7 @@ type sifter struct {
 type element struct {
 	node    *html.Node
 	tag     atom.Atom
+	marks   setting // on the node itself
 	setting setting
 	part    int
 
@@ -73,7 +74,7 @@ func sift(t *tree) *outline {
 
 func (s *sifter) walk(n *html.Node) {
 	switch e := s.innermost(); {
-	case n.Type == html.TextNode && e.setting&unseen == 0 && s.marks[n.Parent]&(speck|shown) == speck:
+	case n.Type == html.TextNode && e.setting&unseen == 0 && e.marks&(speck|shown) == speck:
 		s.addSpeck(n.Data, e.setting)
 	case n.Type == html.TextNode && e.setting&unseen == 0:
 		s.addText(n.Data, e.setting)
@@ -82,17 +83,23 @@ func (s *sifter) walk(n *html.Node) {
 		if e.tag == atom.P && e.setting&aside == 0 && len(n.Data) >= minSentence {
 			s.hidden += len(n.Data)
 		}
-	case n.Type != html.ElementNode:
-	case s.marks[n]&ignored != 0:
+	case n.Type == html.ElementNode:
+		s.walkElement(n)
+	}
+}
+
+func (s *sifter) walkElement(n *html.Node) {
+	switch marks := s.marks[n]; {
+	case marks&ignored != 0:
 		s.joint = max(s.joint, gap)
 		if isCell(s.actingTag(n)) { // It keeps its column.
-			s.push(n)
+			s.push(n, marks)
 			s.pop()
 		}
 	case len(s.open) > bound.MaxDepth:
 		s.cut = true
 	default:
-		s.push(n)
+		s.push(n, marks)
 		for child := n.FirstChild; child != nil; child = child.NextSibling {
 			s.walk(child)
 		}
@@ -102,20 +109,20 @@ func (s *sifter) walk(n *html.Node) {
 
 func (s *sifter) innermost() *element { return &s.open[len(s.open)-1] }
 
-func (s *sifter) push(n *html.Node) {
+func (s *sifter) push(n *html.Node, marks setting) {
 	around := s.innermost().setting
 	tag := s.actingTag(n)
-	own, more := s.settingOf(n, tag)
-	e := element{node: n, items: s.innermost().items, tag: tag, setting: around | own, part: s.innermost().part, datetime: more.datetime}
+	own, more := s.settingOf(n, tag, marks)
+	e := element{node: n, marks: marks, items: s.innermost().items, tag: tag, setting: around | own, part: s.innermost().part, datetime: more.datetime}
 	e.isBuried = s.innermost().isBuried || isBuried(n, own)
 	e.tablePart = s.innermost().tablePart
 	if e.tag == atom.Table || e.tag == atom.Tr || isCell(e.tag) {
 		e.tablePart = e.tag
 	}
 	s.breakAt(&e, around, false)
-	if e.setting&comments == 0 || e.tag == atom.Meta || e.tag == atom.Script || s.marks[n]&dating != 0 {
+	if e.setting&comments == 0 || e.tag == atom.Meta || e.tag == atom.Script || marks&dating != 0 {
 		s.head.read(n, around)
-		s.head.noteTime(n, more.property, s.marks[n]&dating != 0, e.part)
+		s.head.noteTime(n, more.property, marks&dating != 0, e.part)
 	}
 	if around&unseen == 0 {
 		s.noteOthers(n, own)

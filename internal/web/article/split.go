@@ -145,7 +145,8 @@ func (o *outline) inStatedBody(chosen []line) (stated []line) {
 // insets marks each part that is set apart from some boxes as of an unknown name, unless it is within one whose name is sure.
 func (o *outline) insets(boxes map[shape]bool) []label {
 	labels := make([]label, len(o.parts))
-	for i, p := range o.parts {
+	for i := range o.parts {
+		p := &o.parts[i]
 		switch outer := labels[p.parent]; {
 		case boxes[p.shape]:
 		case p.label >= quotation && (p.label != summary || outer != unknownName): // A post may quote another, or have an excerpt.

@@ -34,9 +34,11 @@ func (t *tree) placeStreamed() {
 		}
 	}
 	for _, n := range t.elements {
+		if n.Parent == nil || !t.isOutOfSight(n, hidden) {
+			continue
+		}
 		id := attribute(n, "id")
 		switch place := places[id]; {
-		case n.Parent == nil || !t.isOutOfSight(n, hidden):
 		case place != nil && mayMove(n, place, &room):
 			fill(place, n)
 			delete(places, id)
@@ -47,6 +49,9 @@ func (t *tree) placeStreamed() {
 }
 
 func (t *tree) isOutOfSight(n *html.Node, hidden map[*html.Node]bool) bool {
+	if len(n.Attr) == 0 && len(hidden) == 0 && n.DataAtom != atom.Template {
+		return false
+	}
 	style := attribute(n, "style")
 	isAbsent := strings.Contains(style, "none") && t.styles.get(style, inlineStyle).absent
 	isRows := n.Parent.DataAtom == atom.Table && hidden[n.Parent]
@@ -188,8 +193,8 @@ func (o *outline) unfilled(box []bool) string {
 			holdsFrame[i] = true
 		}
 	}
-	for i, p := range o.parts {
-		if i > 0 && o.isNear(i, box) && !holdsFrame[i] && o.isVacant(p) {
+	for i := range o.parts {
+		if p := &o.parts[i]; i > 0 && o.isNear(i, box) && !holdsFrame[i] && o.isVacant(p) {
 			return fmt.Sprintf("a script may be to fill %.80s; if it holds no news, put that under `ignore`", cmp.Or(selectorOf(p.node), p.node.Data))
 		}
 	}
@@ -203,9 +208,10 @@ func (o *outline) mayBeBuilt() bool {
 }
 
 // isVacant reports whether a part asks its reader to wait, or is an empty box that a script can find.
-func (o *outline) isVacant(p part) bool {
+func (o *outline) isVacant(p *part) bool {
 	if p.to == p.from+1 && o.lines[p.from].size() <= maxShell {
-		return waiting.Match(bytes.ToLower(o.textOf(o.lines[p.from])))
+		text := o.textOf(o.lines[p.from])
+		return mayBeWaiting(text) && waiting.Match(bytes.ToLower(text))
 	}
 	if p.to > p.from || p.hasPicture {
 		return false

@@ -23,6 +23,7 @@ const maxAttributes = 50_000
 type token struct {
 	kind       html.TokenType // html.ErrorToken at the end
 	raw        string
+	name       string // of a tag
 	attributes []html.Attribute
 	rawIn      string // the element, if this is all of its text
 }
@@ -63,8 +64,17 @@ func (z *tokenizer) take(most int) (raw string) {
 // tag drops one that the page ends in.
 func (z *tokenizer) tag(kind html.TokenType) token {
 	s, first := z.unread, len(z.attributes)
-	i := skipTo(s, len("<a"), space|slash|closer)
-	name, lastValueEnd := s[1:i], 0
+	start := len("<")
+	if kind == html.EndTagToken {
+		start = len("</")
+	}
+	i := skipTo(s, start, space|slash|closer|capital|unusual)
+	name, lastValueEnd := s[start:i], 0
+	lowerName := name // as HTML lowers it
+	if i < len(s) && kindOfByte[s[i]]&(space|slash|closer) == 0 {
+		i = skipTo(s, i, space|slash|closer)
+		name, lowerName = tagName(s), keyOf(s[start:i])
+	}
 	var keys keySet
 	for count := 0; ; count++ {
 		i, z.isTooWide = skipSpaces(s, i), count > maxAttributes
@@ -86,12 +96,12 @@ func (z *tokenizer) tag(kind html.TokenType) token {
 		}
 	}
 	if kind == html.StartTagToken {
-		z.rawIn = holderOfRawText(name)
+		z.rawIn = holderOfRawText(lowerName)
 		if s[i-1] == '/' && lastValueEnd != i { // In <a href=/news/> the slash is the address's.
 			kind = html.SelfClosingTagToken
 		}
 	}
-	return token{kind: kind, raw: z.take(i + 1), attributes: slices.Clip(z.attributes[first:])}
+	return token{kind: kind, raw: z.take(i + 1), name: name, attributes: slices.Clip(z.attributes[first:])}
 }
 
 // attributeAt reads one as it is written.
@@ -195,7 +205,7 @@ func cutReference(piece string) (meaning, rest string) {
 }
 
 // text returns what a token of text stands for.
-func (t token) text() string {
+func (t *token) text() string {
 	switch t.rawIn {
 	case "":
 		if strings.Contains(t.raw, "\r") {

@@ -25,6 +25,9 @@ func compareTokens(t *testing.T, page string) {
 		if got.raw != raw || !slices.Equal(got.attributes, want.Attr) {
 			t.Fatalf("in %q, got %q with %q, and not %q with %q", page, got.raw, got.attributes, raw, want.Attr)
 		}
+		if isTag := kind == html.StartTagToken || kind == html.EndTagToken || kind == html.SelfClosingTagToken; isTag && got.name != tagName(raw) {
+			t.Fatalf("in %q, %q has the name %q", page, raw, got.name)
+		}
 		if kind == html.TextToken && got.text() != want.Data {
 			t.Fatalf("in %q, got the text %q, and not %q", page, got.text(), want.Data)
 		}

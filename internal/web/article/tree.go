@@ -76,11 +76,11 @@ func treeOf(page []byte) *tree {
 	for ; next.kind != html.ErrorToken && len(b.open) <= bound.MaxDepth; next = tokens.next() {
 		switch next.kind {
 		case html.StartTagToken, html.SelfClosingTagToken:
-			b.start(next)
+			b.start(&next)
 		case html.EndTagToken:
-			b.end(tagName(next.raw))
+			b.end(next.name)
 		case html.TextToken:
-			b.addText(next)
+			b.addText(&next)
 		case html.CommentToken:
 			b.add(html.CommentNode, strings.TrimSuffix(strings.TrimPrefix(next.raw, "<!--"), "-->"))
 		}
@@ -110,7 +110,7 @@ func (b *treeBuilder) push(tag atom.Atom, name string) *html.Node {
 	return n
 }
 
-func (b *treeBuilder) addText(t token) {
+func (b *treeBuilder) addText(t *token) {
 	raw := t.raw
 	if b.body == nil && strings.TrimSpace(raw) != "" {
 		b.beginBody()
@@ -133,8 +133,8 @@ func (b *treeBuilder) beginBody() {
 // blankAttribute stands for whatever a template left out of a tag such as <div >.
 var blankAttribute = []html.Attribute{{}}
 
-func (b *treeBuilder) start(t token) {
-	name, attributes := tagName(t.raw), t.attributes
+func (b *treeBuilder) start(t *token) {
+	name, attributes := t.name, t.attributes
 	tag := atom.Lookup([]byte(name))
 	switch {
 	case len(t.raw) <= len(name)+len("<>"), name == "path": // A drawing's are long, and say nothing.

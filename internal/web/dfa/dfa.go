@@ -32,16 +32,16 @@ func MustCompile(pattern string) *Regexp {
 
 // Match reports whether a text has a match.
 func (r *Regexp) Match(text []byte) bool {
-	if last := run(r.automaton(), text, utf8.DecodeRune); last != nil {
-		return last.matches
+	if last := run(r.automaton(), text, utf8.DecodeRune); last != unknown {
+		return last == matched
 	}
 	return r.Regexp.Match(text)
 }
 
 // MatchString reports whether a text has a match.
 func (r *Regexp) MatchString(text string) bool {
-	if last := run(r.automaton(), text, utf8.DecodeRuneInString); last != nil {
-		return last.matches
+	if last := run(r.automaton(), text, utf8.DecodeRuneInString); last != unknown {
+		return last == matched
 	}
 	return r.Regexp.MatchString(text)
 }
@@ -73,66 +73,104 @@ func (r *Regexp) ReplaceAllString(text, with string) string {
 type automaton struct {
 	alphabet
 	program *syntax.Prog
-	start   *state
+	table   atomic.Pointer[table] // is replaced by a copy when it is full
 
 	mu     sync.Mutex
-	states map[string]*state
+	states []state // in the order of their rows
+	rows   map[string]row
 }
 
-// A state is all the places in the program that a text has led to. Only next changes, and only from nil.
+// A state is all the places in the program that a text has led to.
 type state struct {
-	next    []atomic.Pointer[state] // by class. There are none if no more text can change the answer
-	matches bool                    // if the text ends here
-	places  []uint32
-	after   rune // stands for the last character, as ^ and \b see it
+	places []uint32
+	after  rune // stands for the last character, as ^ and \b see it
 }
+
+// A table has a row for each state. That says where each class of characters leads, and then where the end of the text does.
+// So a step takes one load, and an automaton takes few lines of the processor's cache.
+//
+// Invariant: an entry changes only from unknown, and leads to no row that its own table lacks.
+type table []atomic.Uint32
+
+// A row is where a state's entries begin in the table. Those before the first have no entries.
+type row = uint32
+
+const (
+	unknown row = iota
+	matched
+	failed
+	firstRow // the start
+)
 
 const noRune = -1 // before a text and after it
-
-var matched, failed = &state{matches: true}, &state{}
 
 func newAutomaton(pattern string) *automaton {
 	parsed, _ := syntax.Parse(pattern, syntax.Perl) // Package regexp has compiled it.
 	program, _ := syntax.Compile(parsed.Simplify())
-	a := &automaton{alphabet: alphabetOf(program), program: program, states: map[string]*state{}}
-	a.start = a.stateOf(nil, noRune)
+	a := &automaton{alphabet: alphabetOf(program), program: program, rows: map[string]row{}}
+	a.table.Store(new(table))
+	a.rowOf(nil, noRune)
 	return a
 }
 
-// run returns the state in which a text ends, or nil if there is no room for it.
-func run[T string | []byte](a *automaton, text T, decode func(T) (rune, int)) *state {
-	s := a.start
-	for i := 0; i < len(text) && s != nil && s.next != nil; {
-		var class int
-		if c := text[i]; c < utf8.RuneSelf {
-			class, i = int(a.ascii[c]), i+1
-		} else {
-			r, size := decode(text[i:])
-			class, i = a.classOf(r), i+size
+func (a *automaton) width() int { return len(a.samples) + 1 }
+
+// run returns whether a text has matched or failed, or unknown if there is no room for one of its states.
+func run[T string | []byte](a *automaton, text T, decode func(T) (rune, int)) row {
+	t, at := *a.table.Load(), firstRow
+	for {
+		if at, text = runKnown(&a.ascii, t, at, text); len(text) == 0 {
+			return t[int(at)+a.width()-1].Load()
 		}
-		if next := s.next[class].Load(); next != nil {
-			s = next
+		class, size := 0, 1
+		if text[0] < utf8.RuneSelf {
+			class = int(a.ascii[text[0]])
 		} else {
-			s = a.step(s, class)
+			var r rune
+			r, size = decode(text)
+			class = a.classOf(r)
 		}
+		next := t[int(at)+class].Load()
+		if next == unknown {
+			next, t = a.step(at, class)
+		}
+		if next < firstRow {
+			return next
+		}
+		at, text = next, text[size:]
 	}
-	return s
 }
 
-// step works out where a class of characters leads from a state.
-func (a *automaton) step(from *state, class int) *state {
+// runKnown goes on while ASCII leads to known states. It calls nothing, so that all it needs stays in registers.
+//
+//go:noinline
+func runKnown[T string | []byte](classes *[utf8.RuneSelf]uint8, t table, at row, text T) (row, T) {
+	i := 0
+	for ; i < len(text) && text[i] < utf8.RuneSelf; i++ {
+		next := t[at+row(classes[text[i]])].Load()
+		if next < firstRow {
+			break
+		}
+		at = next
+	}
+	return at, text[i:]
+}
+
+// step works out where a class of characters leads from a state, and returns a table that has that row.
+func (a *automaton) step(from row, class int) (row, table) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r, to := a.samples[class], matched
-	if places, hasMatched := a.advance(from, r); !hasMatched {
-		to = a.stateOf(places, r)
+	if places, hasMatched := a.advance(a.states[int(from-firstRow)/a.width()], r); !hasMatched {
+		to = a.rowOf(places, r)
 	}
-	from.next[class].Store(to)
-	return to
+	t := *a.table.Load()
+	t[int(from)+class].Store(to)
+	return to, t
 }
 
 // advance returns the places that follow a character, and whether a match ends before it.
-func (a *automaton) advance(from *state, r rune) (places []uint32, hasMatched bool) {
+func (a *automaton) advance(from state, r rune) (places []uint32, hasMatched bool) {
 	holds, seen := syntax.EmptyOpContext(from.after, r), make([]bool, len(a.program.Inst))
 	todo := append(slices.Clone(from.places), uint32(a.program.Start)) // A match may begin anywhere.
 	for ; len(todo) > 0; todo = todo[1:] {
@@ -161,8 +199,8 @@ func (a *automaton) advance(from *state, r rune) (places []uint32, hasMatched bo
 	return slices.Compact(places), false
 }
 
-// stateOf returns nil for a new state if there are too many.
-func (a *automaton) stateOf(places []uint32, after rune) *state {
+// rowOf returns unknown for a new state if there are too many.
+func (a *automaton) rowOf(places []uint32, after rune) row {
 	switch {
 	case after == noRune:
 	case len(places) == 0 && a.program.StartCond()&syntax.EmptyBeginText != 0:
@@ -176,11 +214,28 @@ func (a *automaton) stateOf(places []uint32, after rune) *state {
 	for _, place := range places {
 		key = binary.AppendUvarint(key, uint64(place))
 	}
-	s := a.states[string(key)]
-	if s == nil && len(a.states) < maxStates {
-		s = &state{next: make([]atomic.Pointer[state], len(a.samples)), places: places, after: after}
-		_, s.matches = a.advance(s, noRune)
-		a.states[string(key)] = s
+	if a.rows[string(key)] == unknown && len(a.states) < maxStates {
+		a.rows[string(key)] = a.add(state{places, after})
 	}
-	return s
+	return a.rows[string(key)]
+}
+
+func (a *automaton) add(s state) row {
+	t, start := *a.table.Load(), int(firstRow)+len(a.states)*a.width()
+	end := start + a.width()
+	if end > len(t) {
+		larger := make(table, 2*end)
+		for i := range t {
+			larger[i].Store(t[i].Load())
+		}
+		t = larger
+		a.table.Store(&larger)
+	}
+	atEnd := failed
+	if _, hasMatched := a.advance(s, noRune); hasMatched {
+		atEnd = matched
+	}
+	t[end-1].Store(atEnd)
+	a.states = append(a.states, s)
+	return row(start)
 }
