@@ -54,7 +54,7 @@ All kept their limits with that tactic on seed 7201, and with their usual tactic
 
 - `targeted` stopped 9 of 231 claims, and may stop 3%. Seven of the nine ended undetermined. It stops 10 without the tactic, and stopped 9 before either change, so that limit does not hold on every sample as small as this.
 - In `withhold`, half of the questions took over 10.1 s to be accepted, and the limit is 9. It is 7.9 s without the tactic, and was 8.8 s with it on the other seed. The likely cause is the hall's clock. It may not outrun the dates, which stand almost still
-  after a late one, and it makes up only 1.25 s of that. So liars who keep dating their blocks late stretch every deadline and window. That costs time and no answer, and is not mended.
+  after a late one, and it makes up only 1.25 s of that. So liars who keep dating their blocks late stretch every deadline and window. That costs time and no answer, and is not mended: see [MISDATE1](bugs/MISDATE1-late-dates-slow-the-clock.md).
 
 ## Left undone
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // Every third proposer dates its block as far ahead as it may, and the others can only add a millisecond to that.
@@ -23,6 +24,26 @@ func TestProposersSetTheDateButCannotHurryTheClock(t *testing.T) {
 	}
 	if c.Now.Clock > blocks*pace {
 		t.Errorf("in %v, the clock has run for %v", blocks*pace, c.Now.Clock)
+	}
+}
+
+// One proposer in eight dates its block 1.8 s late. The dates then stand almost still until the voters' clocks have caught up.
+func TestLateDatesDoNotSlowTheClock(t *testing.T) {
+	known.Bug(t, "MISDATE1", "the clock has run for only")
+	const pace, blocks = 300 * time.Millisecond, 400
+	c, began := clock{Tick: firstTick, Beat: firstTick}, time.Unix(1e9, 0)
+	var stamp time.Time
+	for height := range uint64(blocks) {
+		now := began.Add(time.Duration(height) * pace)
+		if stamp = stamp.Add(2 * time.Millisecond); height%8 == 7 {
+			stamp = now.Add(1800 * time.Millisecond)
+		} else if stamp.Before(now) {
+			stamp = now
+		}
+		c.tick(Block{Height: height + 1, Time: stamp, Lag: stamp.Sub(now)})
+	}
+	if c.Now.Clock < blocks*pace*95/100 {
+		t.Errorf("in %v, the clock has run for only %v", blocks*pace, c.Now.Clock)
 	}
 }
 

@@ -442,6 +442,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 
 ## Found in the work for speed
 
+- [MISDATE1](MISDATE1-late-dates-slow-the-clock.md): proposers who date their blocks late slow the network's clock
 - [P1](P1-a-liars-vote-was-remembered-for-honest-ones.md): a liar's vote was remembered for honest ones
 - [P2](P2-a-day-was-taken-from-another-zone.md): a day was taken from a policy in another zone
 - [P3](P3-a-restored-hearing-had-other-terms.md): a restored hearing had other terms

@@ -37,9 +37,25 @@ func TestALoopTakesOnlyCostsThatItKnows(t *testing.T) {
 	if l := must(ParseLoop("far=240ms,lobby=true")); l.Far != 240*time.Millisecond || !l.Lobby || l.Spread != must(ParseLoop("real")).Spread {
 		t.Errorf("got %+v", l)
 	}
-	for _, bad := range []string{"fast", "far=-1s", "cap=0", "early=-1", "backlog=NaN", "far=soon"} {
+	for _, bad := range []string{"fast", "far=-1s", "cap=0", "early=-1", "backlog=NaN", "far=soon", "stolen=1", "stolen=NaN"} {
 		if _, err := ParseLoop(bad); err == nil {
 			t.Errorf("%q was taken", bad)
 		}
+	}
+}
+
+func TestMachinesThatLoseTimeToTheirHostsFallBehindAndAreDrawnLast(t *testing.T) {
+	t.Parallel()
+	drawnLast := func(changes string) (sum float64) {
+		s := must(parse(string(scenarios.Source("peak"))).With(scenario.Overrides{Validators: 20}))
+		s.Duration, s.Stories = 25*time.Second, nil
+		r := play(t, s, Options{LogDelay: LoopDelay, Loop: must(ParseLoop(changes))})
+		for _, step := range r.Steps[:s.Duration/report.Step] {
+			sum += step.Figures["drawn_last"].Median
+		}
+		return sum
+	}
+	if quiet, robbed := drawnLast("stolen=0"), drawnLast("stolen=0.15"); robbed < quiet+5 {
+		t.Errorf("over five readings, %v were drawn last on quiet hosts, and %v on busy ones", quiet, robbed)
 	}
 }
