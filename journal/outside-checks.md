@@ -455,3 +455,44 @@ So `P8.calm`, `R21` and `O2` did not show again, and that clears nothing: their 
 - **`O2`** is still untraced. `/readyz` also fails while a node's batches take over 10 s to come back, and the checker gives it 3 s. Either would fit nodes that say they have caught up.
 
 `Z54` excused a node's webhook at every recovery after one that it came to with an old disk. The excuse now lapses at the next, once the webhook has been seen to go on.
+
+## After the shorter path, at dd14bb19
+
+That commit floods seals beside the log, draws a question by its own block, draws appeals ahead, streams blocks and packs votes anew. A tester who wrote none of it made the default run, once.
+Other work raised the load to ten times the 32 cores. The run took twelve minutes.
+
+| seed | acknowledged | appeals | faults | outcome |
+|---|---|---|---|---|
+| 19060 | 86,843 | 2,744 | 129 | **failed,** by the checker's `C3` alone. No liar lied in the protocol |
+
+No result was lost, changed, came out of order or was paid wrongly. Three networks were recovered after losing disks, and every row had cases.
+
+### `C3` broke 37,213 times in 88,134, and was out of date
+
+The row took a hearing's age to be the question's date less the hearing's. A question is now [drawn by its own block and dated by the next](drawn-before-dated.md), so that is one block even for its own hearing. The records show that every case was of this kind.
+
+- In each, the hearing has the question's own height. Wherever the records hold the next block's date, that is the question's.
+- 22,260 of those questions were sent just once and have a receipt. Each receipt is under the root of the block that called the hearing.
+- None of those hearings is dated before a client first sent its question. `P6` and `P7.denied`, which hold an answer against what the sites said after that moment, did not break.
+
+The gap was over 3 s in 886 cases, and 73 s at most, since the log can halt between the two blocks. **So `asked_at` no longer bounds when the pages were read.** The moment of sending does, and PROTOCOL now says so.
+
+The row now takes a hearing of the question's own block as new. Equal heights alone would have been looser than before, since a record could put a question into an older hearing's block. So both dates must also fit the blocks on either side,
+and no client may have seen that block's seal before the question was sent. Three new planted lies hold that, and the old one is unchanged. All ten records pass the new row. **Nobody else has yet checked this change.**
+
+### Two of the six kinds of traitor were honest
+
+The plan `traitors` had two turns, `withhold` and `lazy`, and the liars counted no lie in either. The records have their reveals for the hearings of that time.
+The lab's liars made a plan only for a hearing whose question their scenario knows, and the check's policies are in no scenario. That line is as old as bc6b24c1, and any other kind of traitor hid it, since the report adds up the lies of all kinds.
+
+Neither kind needs to know the question, so each now has a plan for that case. `TestSomeLiarsNeedNotKnowTheQuestion` failed without it. No run on real processes has had the mend.
+
+### The stub model crashed on a new request
+
+A node now asks its provider for the size of its context, with a `GET`. The stub took that for a call, failed on the empty body and dropped the connection, about 10,000 times in the run. Nodes went on without the figure, as they should. The stub now answers 404.
+
+### What this run does not show
+
+- **Liars in the protocol.** Only their models were wrong. Nobody equivocated, censored or attacked the log, and no plan forges seals.
+- **Streamed blocks,** which need over seven validators and a large block before them. Only the network of 19 and one that grew to 8 could have had them, and no row counts them. The larger was never paused.
+- **The new spacing of checkpoints,** since the check has one taken every 10 s.

@@ -1,7 +1,5 @@
 """The rules for what one node proves by itself: how an open question stands, that there is no such question, and that a refusal is final."""
 import base64
-import bisect
-import itertools
 import json
 from collections import defaultdict
 from typing import TYPE_CHECKING
@@ -35,8 +33,7 @@ def windows_of(q: dict) -> dict:
 def reads(judge: "Judge") -> None:
     proved = [read for read in judge.of["read"] if "open_proof" in read]
     receipts = [line for line in judge.of["ask"] + judge.of["appeal"] if line.get("receipt")]
-    seals = sorted([(0, 0)] + [(line["r"], line["receipt"]["proof"]["height"]) for line in receipts] + [(read["r"], read["open_proof"]["entry"]["height"]) for read in proved])
-    highest, taken = list(itertools.accumulate((height for _, height in seals), max)), defaultdict(list)
+    taken = defaultdict(list)
     for line in receipts:
         taken[line["id"]].append((line["receipt"]["proof"]["height"], line["op"], line["digest"]))
 
@@ -46,7 +43,7 @@ def reads(judge: "Judge") -> None:
         since, entry, time = (judge.opened(proof[part], read) for part in ("since", "entry", "time"))
         ours = read["challenge"] in (joined[at:at + 16].hex() for at in range(0, len(joined), 16))
         judge.check(promise, ours and since == {SINCE: H("challenges", joined)}, "its proof is for another read:", read)
-        known = highest[bisect.bisect_left(seals, (read["s"], 0)) - 1]
+        known = judge.sealed_before(read["s"])
         judge.check(promise, known < proof["since"]["height"] <= height == proof["time"]["height"], f"its proof is no news after height {known}:", read)
         before = {(op, digest) for at, op, digest in taken[read["id"]] if at <= height}
         result = judge.results.get(read["id"], {})

@@ -12,7 +12,8 @@ import (
 // then that seat's reveal. None does both, or being caught at one would spoil the other.
 func lazy(l *Liar) conduct {
 	return conduct{
-		plot: func(*sitting) plan { return plan{deed: copies} },
+		plot:  func(*sitting) plan { return plan{deed: copies} },
+		blind: plan{deed: copies},
 		watch: func(news *News) {
 			for _, id := range slices.Sorted(maps.Keys(l.seats)) {
 				if s := l.seats[id]; s.deed == copies && !s.committed && news.revealed[id] != nil {

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -50,6 +51,23 @@ func TestACensorDropsHonestVotesAndAppeals(t *testing.T) {
 	}
 	if block := l.Order(slices.Concat(dropped, kept)); !slices.EqualFunc(block, kept, func(a, b Entry) bool { return a.Batch == b.Batch }) {
 		t.Errorf("the block has %+v", block)
+	}
+}
+
+// The outside check brings policies of its own, which no scenario knows.
+func TestSomeLiarsNeedNotKnowTheQuestion(t *testing.T) {
+	const hearing = 7
+	for behaviour, lies := range map[scenario.Behaviour]bool{scenario.Withhold: true, scenario.Lazy: true, scenario.Contrarian: false} {
+		l, _ := lone(t, behaviour)
+		m := &kernel.Matter{Hearing: hearing}
+		news := &News{
+			sittings: map[record.HearingID]*sitting{hearing: {Matter: m, gang: l.Gang}},
+			revealed: map[record.HearingID]record.Vote{hearing: record.Vote("another seat's")},
+		}
+		honest, said := l.Hear(0, news, []kernel.Duty{{Kind: kernel.Sit, To: l.self, Matter: m}})
+		if (len(honest) == 0) != lies || (len(said.Commits) == 1) != lies || (l.Acts.Load() == 1) != lies {
+			t.Errorf("%s left %d duties to its judge, made %d commitments and counted %d acts", behaviour, len(honest), len(said.Commits), l.Acts.Load())
+		}
 	}
 }
 

@@ -126,7 +126,7 @@ func (s *sitting) planFor(behaviour scenario.Behaviour, plot func(*sitting) plan
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	p, made := s.plans[behaviour]
-	if !made && len(s.claims) > 0 {
+	if !made {
 		p = plot(s)
 		if s.plans == nil {
 			s.plans = map[scenario.Behaviour]plan{}
