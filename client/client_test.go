@@ -269,6 +269,8 @@ func TestAProofCoversEveryField(t *testing.T) {
 		case reflect.Slice:
 			if v.Type().Elem().Kind() == reflect.String {
 				v.Set(reflect.ValueOf([]string{"http://a.example"}))
+			} else if quotes, ok := v.Addr().Interface().(*[]client.Quote); ok {
+				*quotes = []client.Quote{{Passage: "It was closed."}}
 			} else {
 				v.SetBytes([]byte(`{"note":"47","note":"<53>"}`))
 			}

@@ -38,11 +38,13 @@ type Filter struct {
 	Key                string // that it was asked under
 	Status             Status
 	Outcome            Outcome
+	Cause              string // for which it is undetermined
 
 	Named    bool // also those on any contract that names the client, which anyone can make
 	Disputed bool // only those in dispute now
 	Parked   bool
 	Paid     bool // only those that have paid something
+	ToRetry  bool // only the unresolved claims that have no question under their [RetryKey], by the client or by their asker
 
 	// Each span includes its start and leaves out its end.
 	AskedAfter, AskedBefore time.Time
@@ -52,17 +54,20 @@ type Filter struct {
 	PageSize int // 1,000 by default, since each page waits for the log
 }
 
+// RetryKey is the key under which a claim is asked again. An application can thus retry it only once.
+func RetryKey(id string) string { return id + "/retry" }
+
 func (f Filter) query() url.Values {
 	query := url.Values{}
 	for name, text := range map[string]string{
 		"contract": f.Contract, "template": f.Template, "owner": f.Owner, "app": f.App, "key": f.Key,
-		"status": string(f.Status), "outcome": string(f.Outcome),
+		"status": string(f.Status), "outcome": string(f.Outcome), "cause": f.Cause,
 	} {
 		if text != "" {
 			query.Set(name, text)
 		}
 	}
-	for name, set := range map[string]bool{"named": f.Named, "disputed": f.Disputed, "parked": f.Parked, "paid": f.Paid} {
+	for name, set := range map[string]bool{"named": f.Named, "disputed": f.Disputed, "parked": f.Parked, "paid": f.Paid, "to_retry": f.ToRetry} {
 		if set {
 			query.Set(name, "true")
 		}

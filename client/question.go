@@ -50,6 +50,7 @@ type Question struct {
 	Position uint64          `json:"position,omitempty" doc:"Its place on its contract, from 1. Outcomes become final in this order."`
 	Answer   json.RawMessage `json:"answer,omitempty" doc:"Present while accepted, and when final."`
 	Ranges   json.RawMessage `json:"ranges,omitempty" doc:"With the answer: for each of its numbers, the min and the max among the validators who agreed."`
+	Quotes   []Quote         `json:"quotes,omitempty" doc:"For a final one-off question: the passages that one validator gave, of those who agreed. The other validators did not check them. A list has them only with proofs."`
 	Note     string          `json:"note,omitempty" doc:"Codes for why the sum differs from what the answer alone suggests, such as already_paid, joined by commas."`
 	Award    int64           `json:"award" doc:"What the answer is worth."`
 	Paid     int64           `json:"paid" doc:"What settling paid of the award; 0 until final."`

@@ -91,7 +91,7 @@ func (v *Verifier) Statement(proof Proof) (record.Statement, error) {
 
 // Result checks every field of an ended question against its proof, the
 // receipt aside. Its JSON may have been reformatted, but not changed. If it has no
-// Outcome, as in a file that an earlier release saved, it is given the proved one.
+// Outcome, as in a file that an earlier release saved, it is given the proved one. So it is with Quotes.
 func (v *Verifier) Result(q *Question) error {
 	_, err := v.result(q)
 	return err
@@ -108,7 +108,10 @@ func (v *Verifier) result(q *Question) (*record.Statement, error) {
 		return nil, fmt.Errorf("%w: the proof is not of a result", ErrBadProof)
 	}
 	sealed := Sealed(statement.Result)
-	sealed.Proof, sealed.Receipt = q.Proof, q.Receipt
+	sealed.Proof, sealed.Receipt, sealed.Quotes = q.Proof, q.Receipt, statement.Quotes
+	if q.Quotes == nil {
+		q.Quotes = sealed.Quotes
+	}
 	if q.Outcome == "" {
 		q.Outcome = sealed.Outcome
 	}
@@ -127,6 +130,8 @@ func sameFields[T any](said, sealed *T) error {
 			same = field.Equal(b.Field(i).Interface().(time.Time))
 		case *[]string:
 			same = slices.Equal(*field, b.Field(i).Interface().([]string))
+		case *[]Quote:
+			same = slices.Equal(*field, b.Field(i).Interface().([]Quote))
 		case **Windows:
 			same = (*field).equal(b.Field(i).Interface().(*Windows))
 		case *Proof:

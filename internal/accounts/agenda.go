@@ -61,7 +61,7 @@ func (t *throttle) spend(height uint64, work time.Duration) {
 type chore byte
 
 const (
-	expireChore  chore = 'e' // a contract's id: its cover may have ended, or its watch be due to slow
+	expireChore  chore = 'e' // a contract's id: its cover may have ended, or its watch be due to slow, or it is that of a one-off question which has ended
 	checkChore   chore = 'c' // its only sharer, if it has no others, and a subject's key: it is due a check
 	claimChore   chore = 'o' // a watch's key: it has claims to open
 	repeatChore  chore = 'p' // the same, but it has only just opened some, so there will be few

@@ -42,7 +42,7 @@ func (b *Books) ReadAhead(batches []record.Verified) {
 	for _, batch := range batches {
 		known := b.readBatch(batch.Batch)
 		for i := range batch.Requests {
-			if r := &batch.Requests[i]; r.Kind == record.Ask && len(r.Body) <= maxDraftArgs {
+			if r := &batch.Requests[i]; r.Kind == record.Ask && len(r.Body) <= maxDraftArgs && !record.IsOneOff(r.Subject) {
 				asks, drafts = append(asks, r), append(drafts, &known.requests[i].draft)
 			}
 		}

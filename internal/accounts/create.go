@@ -38,7 +38,7 @@ func (d *draft) refusal(code RefusalCode, field, format string, args ...any) *Re
 }
 
 func (b *Books) considerCreate(v *visit) (Action, *Refusal) {
-	template := b.Template(v.Subject)
+	template := b.Published(v.Subject)
 	if template == nil {
 		return Refuse(NotFound, "template", "none is named %q; publish it first", v.Subject)
 	}

@@ -51,6 +51,9 @@ func (b *Books) considerErase(v *visit) (Action, *Refusal) {
 		return Refuse(NotFound, "id", "%v", err)
 	}
 	c, refusal := b.findContract(v, v.Subject)
+	if record.IsOneOff(v.Subject) {
+		c, refusal = v.oneOffToErase(id)
+	}
 	if refusal != nil {
 		return nil, refusal
 	}

@@ -126,7 +126,7 @@ func (b *Books) readMove(c *Contract, body []byte) (*moving, *Refusal) {
 	} else if m.Holder != "" {
 		return m, nil
 	}
-	m.to, m.Earlier = b.Template(cmp.Or(m.Template, c.Template)), cmp.Or(m.Earlier, record.Offer)
+	m.to, m.Earlier = b.Published(cmp.Or(m.Template, c.Template)), cmp.Or(m.Earlier, record.Offer)
 	switch {
 	case m.Template == "" && m.Params == nil:
 		return nil, refusal(Invalid, "body", "say what changes: template, params or both")

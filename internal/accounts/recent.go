@@ -137,7 +137,7 @@ func (b *Books) Rest(contract string) {
 
 func (b *Books) forget(d *decoded) {
 	if d.counted {
-		b.put(contractSection.key(d.ID), b.Peek(d.ID))
+		b.put(contractKey(d.ID), b.Peek(d.ID))
 	}
 	b.recent.remove(d)
 }

@@ -322,7 +322,11 @@ func (v *visit) permitted() *Refusal {
 	if v.key.Scopes.Has(v.Kind.Scope()) || ofHolder || revokesItself {
 		return nil
 	}
-	r := refusal(Forbidden, "key", "it may %s, and this needs the scope %s", v.key.Scopes, v.Kind.Scope())
+	return v.lacks(v.Kind.Scope())
+}
+
+func (v *visit) lacks(scope record.Scopes) *Refusal {
+	r := refusal(Forbidden, "key", "it may %s, and this needs the scope %s", v.key.Scopes, scope)
 	r.lasting = v.key.Expires == 0 || v.Until <= v.key.Expires // Once it has expired, it can be added again with other scopes.
 	return r
 }

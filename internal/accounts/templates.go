@@ -46,9 +46,18 @@ func (ts *templates) add(t *Template) {
 	ts.byName[t.Name], ts.byDigest[t.digest] = t, t
 }
 
-// Template returns a template, or nil.
-func (b *Books) Template(name string) *Template {
+// Published returns the template that someone has named, or nil.
+func (b *Books) Published(name string) *Template {
 	return b.templates.byName[contract.CanonicalRef(name)]
+}
+
+// Template returns the template that a contract names.
+func (b *Books) Template(name string) *Template {
+	if record.IsOneOff(name) {
+		t, _ := formTemplate(name) // It was parsed when its question was taken.
+		return t
+	}
+	return b.Published(name)
 }
 
 // Templates returns every template, in order of publication.
@@ -112,7 +121,7 @@ func (b *Books) publish(t *Template) {
 
 // considerRetire stops policies being made from a template, or moved to it. It is for good, so a repeat can do no harm.
 func (b *Books) considerRetire(v *visit) (Action, *Refusal) {
-	t := b.Template(v.Subject)
+	t := b.Published(v.Subject)
 	switch {
 	case t == nil:
 		return Refuse(NotFound, "template", "none is named %q", v.Subject)

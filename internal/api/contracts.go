@@ -73,7 +73,7 @@ func (s *server) showTemplate(name string) (*client.Template, error) {
 	var versions []*accounts.Template
 	var retired bool
 	s.backend.Read(func(h *hall.Hall) {
-		if t = h.Books().Template(name); t != nil {
+		if t = h.Books().Published(name); t != nil {
 			versions, retired = h.Books().Versions(t.Parsed().Name), h.Books().Retired[t.Name]
 		}
 	})

@@ -340,7 +340,9 @@ func (f feed) read(ctx context.Context, app string, payers []string, withNotices
 	next.events = slices.DeleteFunc(next.events, func(event client.Event) bool {
 		q := &event.Question
 		concerned := q.Owner == app || q.App == app
-		if !concerned && slices.Contains(payers, q.Owner) {
+		if !concerned && slices.Contains(payers, q.Owner) && q.IsOneOff() {
+			concerned = oneOffOf(q).IsParty(app)
+		} else if !concerned && slices.Contains(payers, q.Owner) {
 			f.backend.Read(func(h *hall.Hall) {
 				c := h.Books().Contract(q.Contract)
 				concerned = c != nil && c.IsParty(app)

@@ -18,6 +18,7 @@ type Filter struct {
 	Key      string `query:"key" maxLength:"300" doc:"Only those asked under this idempotency key, by anyone."`
 	Status   string `query:"status" enum:"open,pending,accepted,ended,final,undetermined" doc:"open is pending or accepted; ended is final or undetermined."`
 	Outcome  string `query:"outcome" enum:"awarded,denied,unresolved,inconclusive" doc:"Only those with this outcome. An accepted question counts by its answer so far. inconclusive picks the unresolved ones that were too early, or whose sources conflict."`
+	Cause    string `query:"cause" enum:"disagreement,contract_failed,fault,needs_move,beginning_in_doubt,refuted" doc:"Only those that are undetermined for this cause."`
 
 	ExceptOwners string `query:"except_owners" maxLength:"2048" doc:"None on these applications' contracts. Part the names with commas."`
 	ExceptApp    string `query:"except_app" maxLength:"128" doc:"None that this application or holder asked."`
@@ -26,6 +27,7 @@ type Filter struct {
 	Disputed bool `query:"disputed" doc:"Only those in dispute now."`
 	Parked   bool `query:"parked" doc:"Only those that wait for pages, models or votes."`
 	Paid     bool `query:"paid" doc:"Only those that have paid something."`
+	ToRetry  bool `query:"to_retry" doc:"Only the unresolved claims that neither you nor their asker has asked again under the key ID/retry."`
 
 	AskedAfter       time.Time `query:"asked_after" doc:"Only those asked at or after this time, in RFC 3339."`
 	AskedBefore      time.Time `query:"asked_before" doc:"Only those asked before this time."`
@@ -36,7 +38,7 @@ type Filter struct {
 }
 
 func (f *Filter) wantsOpen() bool {
-	return !f.Paid && f.EndedAfter.IsZero() && f.EndedBefore.IsZero() && f.Status != "ended" && !client.Status(f.Status).Ended()
+	return !f.Paid && !f.ToRetry && f.Cause == "" && f.EndedAfter.IsZero() && f.EndedBefore.IsZero() && f.Status != "ended" && !client.Status(f.Status).Ended()
 }
 
 func (f *Filter) wantsEnded() bool {
@@ -46,7 +48,7 @@ func (f *Filter) wantsEnded() bool {
 func (f *Filter) passes(q *client.Question) bool {
 	status := matches(f.Status, string(q.Status)) || f.Status == "ended" && q.Status.Ended() || f.Status == "open" && !q.Status.Ended()
 	names := matches(contract.CanonicalRef(f.Template), q.Template) && matches(f.Owner, q.Owner) && matches(f.App, q.App) && matches(f.Key, q.Key)
-	outcome := f.Outcome == "" || client.Outcome(f.Outcome).Picks(q)
+	outcome := (f.Outcome == "" || client.Outcome(f.Outcome).Picks(q)) && matches(f.Cause, q.Cause)
 	flags := (!f.Disputed || q.Disputed) && (!f.Parked || q.Parked != nil) && (!f.Paid || q.Paid > 0)
 	times := within(q.AskedAt, f.AskedAfter, f.AskedBefore) && within(q.EndedAt, f.EndedAfter, f.EndedBefore) &&
 		within(q.AppealableUntil, time.Time{}, f.AppealableBefore) && f.windowEnds(q.Windows)

@@ -181,7 +181,7 @@ func unarchive(ended *Ended, withRecord bool) (sighting, error) {
 		return sighting{}, unsure(errors.New("its copy of a result is damaged"))
 	}
 	seen := sighting{stage: sealed, question: client.Sealed(statement.Result), encoded: ended.Encoded}
-	seen.question.Proof = ended.Proof
+	seen.question.Proof, seen.question.Quotes = ended.Proof, statement.Quotes
 	if withRecord && ended.Encoded != nil {
 		q, _, err := dossier.Decode(ended.Encoded)
 		if err != nil || !statement.Result.Covers(ended.Encoded) {

@@ -62,7 +62,7 @@ func (s *server) entry(who *reader, ended *Ended, detail client.Detail) (*client
 	}
 	entry := &client.Entry{Seq: ended.Seq, Question: seen.question}
 	if detail == client.Results {
-		entry.Question.Proof = nil
+		entry.Question.Proof, entry.Question.Quotes = nil, nil
 	}
 	if seen.record != nil {
 		entry.Record, err = s.showRecord(seen.record)

@@ -239,18 +239,23 @@ func (l *listing) addEnded(found []*listed, after place, n int) (_ []*listed, ho
 		wasOpen[q.ID] = true
 	}
 	scanned := 0
+	var unread error
 	err := l.ended(after.rank, func(rank uint64, r *record.Result) bool {
 		q := client.Sealed(r)
-		if !wasOpen[q.ID] && l.passes(&q) && l.who.sees(&q) {
+		isPicked := !wasOpen[q.ID] && l.passes(&q) && l.who.sees(&q)
+		if isPicked && l.ToRetry {
+			isPicked, unread = l.who.isToRetry(&q)
+		}
+		if isPicked {
 			found, n = append(found, &listed{place{rank, q.ID}, q}), n-1
 		}
 		scanned++
 		if scanned == maxScanned {
 			horizon = &place{rank, q.ID}
 		}
-		return n > 0 && horizon == nil
+		return n > 0 && horizon == nil && unread == nil
 	})
-	if err != nil {
+	if err = cmp.Or(err, unread); err != nil {
 		return nil, nil, unsure(err)
 	}
 	return found, horizon, nil

@@ -154,6 +154,8 @@ func (r *reader) seesQuestionIn(h *hall.Hall, contract, owner, asker string) boo
 func (r *reader) sees(q *client.Question) (allowed bool) {
 	if r.owns(q.Owner, q.App) {
 		return true
+	} else if q.IsOneOff() {
+		return r.reads(oneOffOf(q))
 	}
 	r.server.backend.Read(func(h *hall.Hall) { allowed = r.seesQuestionIn(h, q.Contract, q.Owner, q.App) })
 	return allowed
@@ -162,6 +164,8 @@ func (r *reader) sees(q *client.Question) (allowed bool) {
 // refusal says why the reader may not see a contract, or is nil. It is for use inside Read.
 func (r *reader) refusal(h *hall.Hall, contract string) error {
 	switch {
+	case record.IsOneOff(contract):
+		return refuse(http.StatusNotFound, "path.id", "it is that of a one-off question, and no policy; read the question by its id")
 	case r.seesIn(h, contract):
 		return nil
 	case r.key.Limit != nil:
@@ -186,6 +190,8 @@ func (r *reader) permit(ctx context.Context, contract string) (refusal error) {
 func (r *reader) permitQuestion(ctx context.Context, q *client.Question, withTerms bool) error {
 	if r.owns(q.Owner, q.App) && !withTerms {
 		return nil
+	} else if q.IsOneOff() {
+		return r.permitOneOff(q)
 	}
 	return r.permit(ctx, q.Contract)
 }
@@ -214,6 +220,9 @@ func (r *reader) readContract(ctx context.Context, id string, read func(*hall.Ha
 
 // requireParty refuses an application that a contract does not name, public or not.
 func (s *server) requireParty(ctx context.Context, app, contract string) error {
+	if record.IsOneOff(contract) {
+		return s.requireOneOffParty(ctx, app, contract)
+	}
 	var party bool
 	err := s.readSurely(ctx, func(h *hall.Hall) (sure bool) {
 		c := h.Books().Contract(contract)

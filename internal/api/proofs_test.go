@@ -150,7 +150,7 @@ func testNoFieldOfAProvedOpenQuestionCanBeFalsified(t *testing.T) {
 		}
 		lies[field.Name] = func(q *client.Question) {
 			value := reflect.ValueOf(q).Elem().FieldByIndex(field.Index)
-			for _, other := range []any{"pending", int64(7), 7, uint64(7), !q.Appealable, true, time.Unix(7, 0), json.RawMessage(`{"a":7}`), []string{"a"}} {
+			for _, other := range []any{"pending", int64(7), 7, uint64(7), !q.Appealable, true, time.Unix(7, 0), json.RawMessage(`{"a":7}`), []string{"a"}, []client.Quote{{Passage: "a"}}} {
 				if v := reflect.ValueOf(other); v.Kind() == value.Kind() && v.CanConvert(field.Type) && !reflect.DeepEqual(other, value.Interface()) {
 					value.Set(v.Convert(field.Type))
 					return

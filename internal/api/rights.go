@@ -23,7 +23,11 @@ func (s *server) rights(ctx context.Context, in *rightsInput) (*client.Rights, e
 	}
 	id, _ := record.ParseQuestionID(in.Question) // No question has the id zero.
 	rights := new(client.Rights)
-	err = who.readContract(ctx, in.ID, func(h *hall.Hall, c *accounts.Contract) {
+	read := who.readContract
+	if record.IsOneOff(in.ID) {
+		read = who.readOneOff
+	}
+	err = read(ctx, in.ID, func(h *hall.Hall, c *accounts.Contract) {
 		if !c.IsParty(who.app) {
 			return
 		}
@@ -32,7 +36,7 @@ func (s *server) rights(ctx context.Context, in *rightsInput) (*client.Rights, e
 			side = certificate.Payer
 		}
 		rights.Side = side.String()
-		rights.MayAsk = who.key.Scopes&record.ScopeAsk != 0 && c.MayAsk(who.app) && !h.Books().Held(c.ID)
+		rights.MayAsk = who.key.Scopes&record.ScopeAsk != 0 && c.MayAsk(who.app) && !h.Books().Held(c.ID) && !record.IsOneOff(c.ID)
 		if q := h.Record(id); q != nil && q.Contract == c.ID && q.Status == certificate.Accepted {
 			rights.Window = view.OwnWindow(h, q, side, who.app)
 			rights.MayAppeal = who.key.Scopes&record.ScopeAppeal != 0 && !rights.Window.Until.IsZero()

@@ -100,6 +100,7 @@ var rights = map[string]right{
 	"POST /v1/account/keepers":            {audience: applications, scopes: "manage", body: `{"keepers":[0,1]}`},
 	"POST /v1/keys":                       {audience: applications, scopes: "manage", body: fmt.Sprintf(`{"public_key":"%x","scopes":["manage"]}`, spareKey)},
 	"DELETE /v1/keys/{public_key}":        {audience: applications, scopes: "manage"},
+	"POST /v1/one-offs":                   {audience: applications, scopes: "ask manage", body: `{"question":"Closed?","sources":["http://a.example/"],"answer":"bool"}`},
 	"POST /v1/templates":                  {audience: applications, scopes: "manage", body: fmt.Sprintf(`{"source":%q}`, strings.Replace(string(template), "port_closure", "of_CALLER", 1))},
 	"POST /v1/contracts":                  {audience: applications, scopes: "manage", body: `{"template":"port_closure","id":"of_CALLER","params":` + kessa + `}`},
 	"POST /v1/templates/{name}/contracts": {audience: applications, scopes: "manage", body: `{"contracts":[{"id":"of_CALLER","params":` + kessa + `}]}`},

@@ -21,6 +21,7 @@ var writers = []map[string][]string{{"token": {}}, {"app": {}, "signature": {}}}
 
 func (s *server) route(api huma.API) {
 	post(api, "ask", "/v1/contracts/{id}/questions", "Ask a question", 2*record.MaxArgs+escaped*record.MaxText+slack, s.ask)
+	post(api, "ask-one-off", "/v1/one-offs", "Ask a one-off question, with no template or contract", escaped*record.MaxArgs+slack, s.askOneOff)
 	s.routeBatch(api)
 	get(api, "get-question", "/v1/questions/{id}", "Read a question, or wait for it", s.question)
 	post(api, "appeal", "/v1/questions/{id}/appeals", "Appeal an accepted outcome", escaped*record.MaxText+2*slack, s.appeal)

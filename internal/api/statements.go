@@ -56,6 +56,9 @@ func (s *server) Owner(contract string) (owner string) {
 			owner = c.Owner
 		}
 	})
+	if owner == "" && record.IsOneOff(contract) {
+		return s.oneOffOwner(contract)
+	}
 	return owner
 }
 

@@ -108,7 +108,8 @@ func describeDev(w io.Writer, d *dev.Dev) {
 		fmt.Fprint(w, "The models are stubs that only match words. Give --models before you rely on an answer.\n\n")
 	}
 	if d.Info.Web == dev.LiveWeb {
-		fmt.Fprintf(w, "Pages come from their real addresses, so %s has no sources. Publish a template of your own.\n\nCtrl-C stops everything.\n", dev.Contract)
+		fmt.Fprintf(w, "Pages come from their real addresses, so %s has no sources. Publish a template of your own, or try:\n\n", dev.Contract)
+		fmt.Fprint(w, "  tallyhall ask --question TEXT --source URL\n\nCtrl-C stops everything.\n")
 		return
 	}
 	fmt.Fprintf(w, `Ask whether the port of Kessa was closed:

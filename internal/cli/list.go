@@ -56,6 +56,7 @@ contract that names you or is public, give --contract, or --owner, which may be 
 	cmd.Flags().BoolVar(&totals, "totals", false, "print counts and sums instead")
 	cmd.MarkFlagsMutuallyExclusive("csv", "totals")
 	cmd.MarkFlagsMutuallyExclusive("csv", "json")
+	cmd.AddCommand(retryCommand())
 	return cmd
 }
 
@@ -68,6 +69,8 @@ func filterFlags(cmd *cobra.Command, filter *client.Filter) {
 	f.StringVar(&filter.Key, "key", "", "only those asked under this key, by anyone")
 	f.StringVar((*string)(&filter.Status), "status", "", "pending, accepted, final, undetermined, open or ended")
 	f.StringVar((*string)(&filter.Outcome), "outcome", "", "awarded, denied or unresolved; or inconclusive, for those that were too early or whose sources conflict")
+	f.StringVar(&filter.Cause, "cause", "", "only those that are undetermined for this cause, such as fault or disagreement")
+	f.BoolVar(&filter.ToRetry, "to-retry", false, "only the unresolved claims that neither you nor their asker has retried")
 	f.BoolVar(&filter.Named, "named", false, "also those on any contract that names you, which anyone can make")
 	f.BoolVar(&filter.Disputed, "disputed", false, "only those under appeal")
 	f.BoolVar(&filter.Parked, "parked", false, "only those that wait for pages, models or votes")

@@ -22,18 +22,24 @@ func askCommand() *cobra.Command {
 	var key, statement, metadata string
 	var links []string
 	var wait waitFlag
-	cmd := online(&cobra.Command{
+	var oneOff oneOffFlags
+	var cmd *cobra.Command
+	cmd = online(&cobra.Command{
 		Use:   "ask CONTRACT [ARGS]",
-		Short: "Ask a question on a contract",
+		Short: "Ask a question on a contract, or a one-off with --question and --source",
 		Example: `  tallyhall ask kessa-port --wait final
-  tallyhall ask kessa-port --key claim-1041 --statement "We lay at anchor for two days."`,
-		Args: cobra.RangeArgs(1, 2),
+  tallyhall ask kessa-port --key claim-1041 --statement "We lay at anchor for two days."
+  tallyhall ask --question "Was Kessa closed?" --source http://coast-herald.example/port/kessa/latest`,
+		Args: oneOff.checkArgs,
 	}, func(ctx context.Context, s session, args []string) error {
+		key = cmp.Or(key, rand.Text())
+		if oneOff.used {
+			return oneOff.ask(ctx, s, key, metadata, args, wait, cmd.ErrOrStderr())
+		}
 		body, err := jsonArgument("ARGS", append(args, "{}")[1])
 		if err != nil {
 			return err
 		}
-		key = cmp.Or(key, rand.Text())
 		q, err := s.Ask(ctx, args[0], key, body, client.WithStatement(statement), client.WithMetadata([]byte(metadata)), client.WithLinks(links...))
 		if err != nil {
 			return withKey(err, key)
@@ -45,6 +51,7 @@ func askCommand() *cobra.Command {
 	cmd.Flags().StringVar(&metadata, "metadata", "", "a JSON object that comes back with the result")
 	cmd.Flags().StringArrayVar(&links, "link", nil, "an article for the validators to read too")
 	wait.register(cmd)
+	oneOff.register(cmd)
 	return cmd
 }
 
@@ -116,7 +123,10 @@ func (s session) show(ctx context.Context, q *client.Question, wait waitFlag) er
 		}
 		later.Receipt, q = q.Receipt, later
 	}
-	err := s.print(q, func() { explain.Printf(s.out, "%s  %s", q.ID, explain.Status(q)) })
+	err := s.print(q, func() {
+		explain.Printf(s.out, "%s  %s", q.ID, explain.Status(q))
+		explain.Quotes(s.out, q)
+	})
 	return errors.Join(err, undetermined(q))
 }
 

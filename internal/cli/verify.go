@@ -219,6 +219,7 @@ func (p proved) tell(out io.Writer, story bool) {
 	}
 	if q := p.Result; q != nil {
 		explain.Printf(out, "proved at height %d: %s on %s is %s", q.Proof.Height, q.ID, q.Contract, explain.Status(q))
+		explain.Quotes(out, q)
 	} else if q := p.Open; q != nil {
 		explain.Printf(out, "no result is proved: at height %d, %s on %s was %s", q.OpenProof.Entry.Height, q.ID, q.Contract, explain.Status(q))
 	} else if p.Receipt == nil {

@@ -9,8 +9,14 @@ func (c *Case) IsTimeless() bool {
 	return int(c.current) == len(c.cover)-1 && !t.subjectReadsClock() && !t.rulingReadsClock()
 }
 
+// AsksAboutToday reports whether its sources or its prompt depend on the day of asking.
+func (t *Template) AsksAboutToday() bool { return t.briefReadsToday || t.seatReadsToday }
+
+// AwardReadsClock reports whether one answer may be worth another sum at another time.
+func (t *Template) AwardReadsClock() bool { return t.award.readsClock }
+
 func (t *Template) subjectReadsClock() bool {
-	return t.briefReadsToday || t.seatReadsToday || t.earliest != nil || t.deadline != nil
+	return t.AsksAboutToday() || t.earliest != nil || t.deadline != nil
 }
 
 // Date puts off the moment at which a timeless question was asked. Nobody else may be reading the case.

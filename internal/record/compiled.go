@@ -271,6 +271,8 @@ func emptiness(t reflect.Type) func(at unsafe.Pointer) bool {
 		return nil
 	}
 	switch t.Kind() {
+	case reflect.Slice:
+		return func(at unsafe.Pointer) bool { return len(*(*[]byte)(at)) == 0 } // All slices have the same header.
 	case reflect.String:
 		return isZero[string]
 	case reflect.Bool:

@@ -28,6 +28,8 @@ type Statement struct {
 	Previous uint64 `cbor:"8,keyasint,omitempty"`
 	// Grounds does too: the digest of the terms and the rosters that its record is checked against.
 	Grounds *Digest `cbor:"9,keyasint,omitempty"`
+	// Quotes comes with the final Result of a one-off question.
+	Quotes []Quote `cbor:"21,keyasint,omitempty"`
 	// Bound comes with the Receipt for a template, for contracts, or for a question.
 	Bound *Binding `cbor:"7,keyasint,omitempty"`
 	// Owner comes with the Receipt for an ask or an appeal whose question is open, and is that of the contract.

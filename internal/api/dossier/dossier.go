@@ -50,7 +50,7 @@ func (d *Dossier) Older() bool { return d.older }
 func New(proof *client.Proof, q *certificate.Question, encoded []byte, c *contract.Case, grounds Grounds, seals []client.Proof) *Dossier {
 	head, hearings := Cut(encoded)
 	result := client.Sealed(new(view.Result(q, record.RecordDigest(head))))
-	result.Proof = proof
+	result.Proof, result.Quotes = proof, view.Quotes(q, c)
 	return &Dossier{Format: format, Result: result, Record: view.Record(q, c), Grounds: grounds, Seals: append([]client.Proof{}, seals...), Encoded: head, EncodedHearings: hearings}
 }
 

@@ -48,7 +48,7 @@ type Roster struct {
 
 // GroundsOf gathers the grounds of a question that the hall has ended.
 func GroundsOf(h *hall.Hall, q *certificate.Question) (g Grounds) {
-	c := h.Books().Contract(q.Contract).Under(q.Edition)
+	c := h.Books().ContractOf(&accounts.Ask{Contract: q.Contract, Owner: q.Owner, Submission: q.Submission, Edition: q.Edition})
 	g.Source, g.Terms, g.Rosters = string(h.Books().Template(c.Template).Source), termsOf(c, q, nil), []Roster{}
 	for _, epoch := range epochsOf(q, nil) {
 		roster := h.RosterOf(epoch)
@@ -142,7 +142,7 @@ func (g *Grounds) CaseOf(q *certificate.Question) (*contract.Case, error) {
 	for _, s := range g.Terms.History {
 		policy.History = append(policy.History, accounts.Revision{At: s.At, From: s.From, Until: s.Until, Params: append([]byte(nil), s.Params...)})
 	}
-	return policy.Case(template, &accounts.Ask{Submission: q.Submission, Unix: q.Asked.Unix, Version: q.Version, Edition: q.Edition, Begun: q.Begun})
+	return policy.Case(template, &accounts.Ask{Contract: q.Contract, Submission: q.Submission, Unix: q.Asked.Unix, Version: q.Version, Edition: q.Edition, Begun: q.Begun})
 }
 
 // RosterOf returns the validators of an epoch, or nil.

@@ -124,7 +124,7 @@ func Result(q *certificate.Question, encoded record.Digest) record.Result {
 func standing(h *hall.Hall, o *kernel.Open, until appealable) record.Standing {
 	s := record.Standing{State: Result(o.Question, record.Digest{}), Disputed: o.Disputed()}
 	policy := h.Books().Peek(o.Contract).Under(o.Edition)
-	s.State.Bound.Template, s.State.Bound.Label = policy.Template, policy.Label
+	s.State.Bound.Template, s.State.Bound.Label = policy.TemplateName(), policy.Label
 	if o.Status == certificate.Accepted {
 		outcome := o.Outcome()
 		s.State.Answer, s.State.Ranges, s.State.Award, s.State.Note = outcome.Answer, outcome.Ranges, outcome.Ruling.Award, o.Notes()

@@ -35,12 +35,14 @@ func Safe(text string) string {
 func Status(q *client.Question) string {
 	var details []string
 	add := func(format string, args ...any) { details = append(details, fmt.Sprintf(format, args...)) }
-	switch q.Status {
-	case client.Pending:
+	switch {
+	case q.Status == client.Pending:
 		add("round %d", q.Rounds)
-	case client.Accepted:
+	case q.IsOneOff() && q.Answer != nil: // It is alone on its contract, and pays nothing.
+		add("%s", q.Answer)
+	case q.Status == client.Accepted:
 		add("position %d, award %d, %s", q.Position, q.Award, q.Answer)
-	case client.Final:
+	case q.Status == client.Final:
 		add("position %d, award %d, paid %s, %s", q.Position, q.Award, Money(q.Paid, q.Currency), q.Answer)
 	}
 	if q.Reason != "" {
@@ -62,6 +64,16 @@ func Status(q *client.Question) string {
 		add("waits behind position %d", q.WaitsBehind.Position)
 	}
 	return Safe(fmt.Sprintf("%-9s %s", q.Status, strings.Join(details, ", ")))
+}
+
+// Quotes writes the passages behind the answer of a one-off question, or why there may be none.
+func Quotes(w io.Writer, q *client.Question) {
+	if q.IsOneOff() && strings.Contains(string(q.Answer), `{"inconclusive":"too_early"`) {
+		Printf(w, "  This is not a no. Too few of the sources answer the question: a page may say nothing of it, be missing, or have other bytes than its pin.")
+	}
+	for _, quote := range q.Quotes {
+		Printf(w, "  “%s”  %s", quote.Passage, quote.URL)
+	}
 }
 
 // words spells out a note's codes.

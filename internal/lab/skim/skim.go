@@ -40,10 +40,18 @@ func (m Model) Answer(instructions, material string) (string, error) {
 	parts := unfence(material)
 	switch {
 	case len(parts["page"]) > 0 && len(parts["question"]) == 1:
-		var answer field
-		schema := instructions[strings.LastIndexByte(instructions, '\n')+1:]
-		if json.Unmarshal([]byte(schema), &answer) != nil {
+		answer, err := schemaOf(instructions)
+		if err != nil {
 			return "", errPrompt
+		}
+		if answer.isOneOff() {
+			page := parts["page"][0]
+			if strings.Contains(strings.Join(parts["note"], ""), "beside an article") {
+				page = corrections(page)
+			}
+			value, quote := answerOneOff(answer.Properties["value"], parts["question"][0], page)
+			text, err := json.Marshal(map[string]any{"answer": value, "quote": quote})
+			return string(text), err
 		}
 		return m.read(answer, parts["question"][0], parts["page"])
 	case len(parts["first"]) == 1 && len(parts["second"]) == 1:
@@ -52,6 +60,11 @@ func (m Model) Answer(instructions, material string) (string, error) {
 		return fmt.Sprintf(`{"answer": %t}`, strings.TrimSpace(parts["text"][0]) != ""), nil
 	}
 	return "", errPrompt
+}
+
+func schemaOf(instructions string) (answer field, err error) {
+	err = json.Unmarshal([]byte(instructions[strings.LastIndexByte(instructions, '\n')+1:]), &answer)
+	return answer, err
 }
 
 // alike reports whether two texts share at least half of the shorter one's words.

@@ -11,11 +11,13 @@ import (
 
 // A statement is a sentence, a table's cell or a value in a feed.
 type statement struct {
-	text  string
-	words words // its own, and those of its labels
+	text, labels string
+	words        words // its own, and those of its labels
 }
 
-func state(text, labels string) statement { return statement{text, wordsOf(labels + " " + text)} }
+func state(text, labels string) statement {
+	return statement{text, labels, wordsOf(labels + " " + text)}
+}
 
 func statementsOf(page string) (statements []statement) {
 	var feed any

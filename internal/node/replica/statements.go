@@ -189,6 +189,9 @@ func (own *encoder) encode(h *hall.Hall, e ending, height uint64, leaf int) stor
 	head, parts := own.records.Encode(e.question)
 	own.result, own.grounds = view.Result(e.question, record.RecordDigest(head)), own.digester.Digest(h, e.question)
 	own.statement = record.Statement{Result: &own.result, Seq: e.seq, Skipped: e.skipped, Previous: e.previous, Grounds: &own.grounds}
+	if record.IsOneOff(e.question.Contract) {
+		own.statement.Quotes = view.Quotes(e.question, h.Case(e.question))
+	}
 	stored := store.NewResult(&own.result, e.seq, height, leaf, own.encoded.Encode(&own.statement))
 	stored.Record, stored.Parts = head, parts
 	return stored

@@ -239,3 +239,22 @@ def test_a_dev_network_is_found_and_a_policys_label_is_proved(dev: Any, monkeypa
             assert (shown["currency"], shown["policy_metadata"]) == ("EUR", {"broker": "A & B"})
         totals = hall.totals(contract="BW/1")
         assert (totals["paid"], totals["currencies"]) == (0, {"EUR": {"awarded": 1000, "paid": 1000}})
+
+
+def test_a_one_off_question_is_one_call(dev: Any, hall: Tallyhall) -> None:
+    sources = [site + "/port/kessa/latest" for site in dev["sites"]]
+    question = '港 "{x}"\nWas the port of Kessa closed for over 48 hours?'
+    final = hall.decide_one_off("once", question=question, sources=sources, answer="bool", metadata={"n": 1})
+    assert (final.outcome, final.answer, final.args["question"], final.metadata) == (
+        "awarded",
+        {"value": True},
+        question,
+        {"n": 1},
+    )
+    assert final.quotes
+    assert all(quote["url"] in sources and "53" in quote["passage"] for quote in final.quotes)
+    assert hall.decide_one_off("once", metadata={"n": 1}, answer="bool", sources=sources, question=question) == final
+
+    swapped = tallyhall.pin(sources[0], b"")
+    assert swapped.endswith("#sha256=e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855")
+    assert hall.decide_one_off("swapped", question=question, sources=[swapped], answer="bool").outcome == "unresolved"

@@ -43,6 +43,24 @@ export class Tallyhall extends Office {
     return this.wait((await this.ask(row, limited)).id, "final", limited);
   }
 
+  /**
+   * `decide`, for a question that needs no template or contract. Its answer is `{ value }`, unless its outcome is unresolved.
+   * This waits out its `appeal_window`. By default that is one second, or with `appellants` the network's, which may be hours.
+   */
+  async decideOneOff(question: api.OneOff, options?: CallOptions): Promise<Final> {
+    return this.decide(this.#oneOff(question), options);
+  }
+
+  /** `ask`, for a question that needs no template or contract. */
+  async askOneOff(question: api.OneOff, options?: CallOptions): Promise<Acknowledged> {
+    return this.ask(this.#oneOff(question), options);
+  }
+
+  #oneOff({ key, metadata, ...members }: api.OneOff): Row {
+    const args = Object.fromEntries(Object.entries(members).sort(([a], [b]) => (a < b ? -1 : 1))); // A repeat must have the same bytes.
+    return { contract: `@${questionId(this.#session.author.app, key)}`, key, args, metadata: metadata ?? undefined };
+  }
+
   /** Resolves once the question is on the log. Asks within 10 ms of each other share a signature, and wait so long. */
   async ask(row: Row, options?: CallOptions): Promise<Acknowledged> {
     if (this.#bundler.isBusy()) {

@@ -585,6 +585,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/one-offs": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Ask a one-off question, with no template or contract */
+        post: operations["ask-one-off"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/overview": {
         parameters: {
             query?: never;
@@ -1693,6 +1710,8 @@ export interface components {
             position?: number;
             /** @description Of the result, once it has ended. */
             proof?: components["schemas"]["Proof"];
+            /** @description For a final one-off question: the passages that one validator gave, of those who agreed. The other validators did not check them. A list has them only with proofs. */
+            quotes?: components["schemas"]["Quote"][] | null;
             /** @description With the answer: for each of its numbers, the min and the max among the validators who agreed. */
             ranges?: unknown;
             /** @description The same, as a sentence. With the note link_unread, it names the link. */
@@ -1949,6 +1968,49 @@ export interface components {
             validator: number;
             /** Format: int64 */
             validators: number;
+        };
+        OneOffBody: {
+            /**
+             * @description The kind of answer, which comes back as answer.value.
+             * @enum {string}
+             */
+            answer: "bool" | "choice" | "number";
+            /** @description How long its answer can be appealed, and so waits to be final, such as 30s or 24h. By default 1s, or with appellants the network's, which may be hours. */
+            appeal_window?: string | null;
+            /** @description Other applications that may read it and appeal. */
+            appellants?: string[] | null;
+            /** @description For a choice: two or more. */
+            choices?: string[] | null;
+            /** @description A CSS selector for comments and adverts, which then cannot object. */
+            ignore?: string | null;
+            /** @description Up to 1 KiB of your own, which comes back with the question. */
+            metadata?: {
+                [key: string]: unknown;
+            } | null;
+            /** @description A CSS selector for the publisher's own text. By default the article. */
+            own?: string | null;
+            /** @description How long to wait for a source that cannot be read. By default 30s. */
+            patience?: string | null;
+            /** @description Anyone may read it. */
+            public?: boolean | null;
+            /** @description In plain words. It goes on the log, and is never read as a template. */
+            question: string;
+            /**
+             * Format: int64
+             * @description How many sites must report the answer. By default most of them.
+             */
+            quorum?: number | null;
+            /**
+             * @description Say work if the page is itself the thing to be judged, and fails by what it leaves out.
+             * @enum {string|null}
+             */
+            reads?: "reports" | "work" | null;
+            /** @description The pages to read. End up to 7 addresses with #sha256=HEX to take only those very bytes. */
+            sources: string[];
+            /** @description For a number, such as hours. */
+            unit?: string | null;
+            /** @description For a number: by how much readings may differ, such as 2 or 5%. By default they must be equal. */
+            within?: string | null;
         };
         OpenProof: {
             /** @description Some readers' challenges, of 16 bytes each. */
@@ -2252,6 +2314,8 @@ export interface components {
             position?: number;
             /** @description Of the result, once it has ended. */
             proof?: components["schemas"]["Proof"];
+            /** @description For a final one-off question: the passages that one validator gave, of those who agreed. The other validators did not check them. A list has them only with proofs. */
+            quotes?: components["schemas"]["Quote"][] | null;
             /** @description With the answer: for each of its numbers, the min and the max among the validators who agreed. */
             ranges?: unknown;
             /** @description The same, as a sentence. With the note link_unread, it names the link. */
@@ -2285,6 +2349,10 @@ export interface components {
             /** @description Pass it as cursor to read on, even after a short page. Absent at the end. */
             next?: string;
             questions: components["schemas"]["Question"][] | null;
+        };
+        Quote: {
+            passage: string;
+            url: string;
         };
         Reach: {
             /**
@@ -3656,6 +3724,8 @@ export interface operations {
                 status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
                 /** @description Only those with this outcome. An accepted question counts by its answer so far. inconclusive picks the unresolved ones that were too early, or whose sources conflict. */
                 outcome?: "awarded" | "denied" | "unresolved" | "inconclusive";
+                /** @description Only those that are undetermined for this cause. */
+                cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "beginning_in_doubt" | "refuted";
                 /** @description None on these applications' contracts. Part the names with commas. */
                 except_owners?: string;
                 /** @description None that this application or holder asked. */
@@ -3668,6 +3738,8 @@ export interface operations {
                 parked?: boolean;
                 /** @description Only those that have paid something. */
                 paid?: boolean;
+                /** @description Only the unresolved claims that neither you nor their asker has asked again under the key ID/retry. */
+                to_retry?: boolean;
                 /** @description Only those asked at or after this time, in RFC 3339. */
                 asked_after?: string;
                 /** @description Only those asked before this time. */
@@ -4267,6 +4339,45 @@ export interface operations {
             503: components["responses"]["ServiceUnavailable"];
         };
     };
+    "ask-one-off": {
+        parameters: {
+            query?: {
+                /** @description Reply once the question has got this far, or after two minutes. If its appeal window is longer than that, final replies at acceptance, and appealable_until says when to come back. */
+                wait?: "accepted" | "heard" | "final";
+            };
+            header: {
+                /** @description Names the question. The same key and body at any node give the same question. */
+                "Idempotency-Key": string;
+            };
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["OneOffBody"];
+            };
+        };
+        responses: {
+            /** @description Accepted */
+            202: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Question"];
+                };
+            };
+            400: components["responses"]["BadRequest"];
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
+            413: components["responses"]["RequestEntityTooLarge"];
+            422: components["responses"]["UnprocessableEntity"];
+            429: components["responses"]["TooManyRequests"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
     "get-overview": {
         parameters: {
             query?: never;
@@ -4332,6 +4443,8 @@ export interface operations {
                 status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
                 /** @description Only those with this outcome. An accepted question counts by its answer so far. inconclusive picks the unresolved ones that were too early, or whose sources conflict. */
                 outcome?: "awarded" | "denied" | "unresolved" | "inconclusive";
+                /** @description Only those that are undetermined for this cause. */
+                cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "beginning_in_doubt" | "refuted";
                 /** @description None on these applications' contracts. Part the names with commas. */
                 except_owners?: string;
                 /** @description None that this application or holder asked. */
@@ -4344,6 +4457,8 @@ export interface operations {
                 parked?: boolean;
                 /** @description Only those that have paid something. */
                 paid?: boolean;
+                /** @description Only the unresolved claims that neither you nor their asker has asked again under the key ID/retry. */
+                to_retry?: boolean;
                 /** @description Only those asked at or after this time, in RFC 3339. */
                 asked_after?: string;
                 /** @description Only those asked before this time. */
@@ -4436,6 +4551,8 @@ export interface operations {
                 status?: "open" | "pending" | "accepted" | "ended" | "final" | "undetermined";
                 /** @description Only those with this outcome. An accepted question counts by its answer so far. inconclusive picks the unresolved ones that were too early, or whose sources conflict. */
                 outcome?: "awarded" | "denied" | "unresolved" | "inconclusive";
+                /** @description Only those that are undetermined for this cause. */
+                cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "beginning_in_doubt" | "refuted";
                 /** @description None on these applications' contracts. Part the names with commas. */
                 except_owners?: string;
                 /** @description None that this application or holder asked. */
@@ -4448,6 +4565,8 @@ export interface operations {
                 parked?: boolean;
                 /** @description Only those that have paid something. */
                 paid?: boolean;
+                /** @description Only the unresolved claims that neither you nor their asker has asked again under the key ID/retry. */
+                to_retry?: boolean;
                 /** @description Only those asked at or after this time, in RFC 3339. */
                 asked_after?: string;
                 /** @description Only those asked before this time. */

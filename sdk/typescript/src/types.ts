@@ -31,6 +31,8 @@ export type Contract = Schemas["Contract"];
 export type ContractList = Schemas["ContractList"];
 export type Epoch = Schemas["Epoch"];
 export type NodeStatus = Schemas["NodeStatus"];
+export type OneOff = Schemas["OneOffBody"] & { key: string };
+export type Quote = Schemas["Quote"];
 export type Policy = Schemas["Policy"];
 export type PolicyCheck = Schemas["PolicyCheck"];
 export type Problem = Schemas["Problem"];
@@ -56,7 +58,7 @@ export type ClaimFilter = Query<"list-claims">;
 export type ContractFilter = Query<"list-contracts">;
 
 /** A question that has not ended. It is one node's word. */
-export type Open = Omit<Reported, "status" | "outcome" | "paid" | "proof" | "receipt"> & {
+export type Open = Omit<Reported, "status" | "outcome" | "paid" | "quotes" | "proof" | "receipt"> & {
   status: "pending" | "accepted";
 };
 
@@ -107,6 +109,8 @@ export interface Final extends Sealed {
   outcome: Outcome;
   answer: unknown;
   ranges: Record<string, { min: number; max: number }>;
+  /** For a one-off question: the passages that one validator gave, of those who agreed. */
+  quotes?: Quote[];
   /** Codes for why less is due than the answer alone suggests, joined by commas. */
   note: string;
   /** Empty, unless something was passed over, such as a link that could not be read. */

@@ -12,6 +12,7 @@ import {
   GaveUpError,
   generateHolder,
   generateKey,
+  pin,
   questionId,
   RefusedError,
   Tallyhall,
@@ -472,4 +473,23 @@ test("a dev network is found, and a policy's label is proved", async () => {
     assert.deepEqual([question.currency, question.policy_metadata], ["EUR", metadata]);
   const totals = await demo.totals({ contract });
   assert.deepEqual([totals.paid, totals.currencies], [0, { EUR: { awarded: 100, paid: 100 } }]);
+});
+
+test("a one-off question is one call", async () => {
+  const sources = cluster.sites.map((site) => `${site}/port/kessa/latest`);
+  const question = '港 "{x}"\nWas the port of Kessa closed for over 48 hours?';
+  const final = await hall.decideOneOff({ key: "one-off", question, sources, answer: "bool" });
+  assert.deepEqual(
+    [final.outcome, final.answer, final.args],
+    ["awarded", { value: true }, { question, sources, answer: "bool" }],
+  );
+  assert.ok(
+    final.quotes?.length && final.quotes.every(({ url, passage }) => sources.includes(url) && passage.includes("53")),
+  );
+  assert.deepEqual(await hall.decideOneOff({ answer: "bool", sources, question, key: "one-off" }), final);
+
+  const swapped = pin(sources[0]!, new Uint8Array());
+  assert.ok(swapped.endsWith("#sha256=e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"));
+  const { outcome } = await hall.decideOneOff({ key: "swapped", question, sources: [swapped], answer: "bool" });
+  assert.equal(outcome, "unresolved");
 });

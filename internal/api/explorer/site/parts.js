@@ -39,7 +39,8 @@ export function tick() {
 export const faint = (...text) => el("span.faint", text);
 export const link = (route, ...text) => set(el("a", text), { href: "#/" + route });
 export const claimLink = q => link("claims/" + part(q.id), el("bdi", q.key ?? q.id.slice(0, 8)));
-export const policyLink = id => link("policies/" + part(id), id);
+export const isOneOff = contract => contract.startsWith("@");
+export const policyLink = id => isOneOff(id) ? "One-off" : link("policies/" + part(id), id);
 export const validatorLink = v => link("validators/" + v, "v" + v);
 
 // Only a web address becomes a link, since a stranger chose it.

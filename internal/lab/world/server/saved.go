@@ -49,7 +49,7 @@ func (s *Server) skims(p prompt) bool {
 		return false
 	}
 	_, _, err := s.savedFile(p.url)
-	return p.foreign || err == nil
+	return p.foreign || err == nil || skim.IsOneOff(p.instructions)
 }
 
 // skim has a reader's usual delays and faults, but not its mistakes.

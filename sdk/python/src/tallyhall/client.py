@@ -22,7 +22,7 @@ from .office import Office
 from .policies import Policies
 from .reading import believed, read
 from .session import Session, part
-from .signing import Kind, Signer, compact, text_hash
+from .signing import Kind, Signer, compact, question_id, text_hash
 from .standing import RESULT_TYPES
 from .status import submit, witnessed_page
 from .stream import RECOVERED_SEQS, events, follow
@@ -126,6 +126,20 @@ class Tallyhall(Policies, Office):
         """Asks a question and waits for its end. It returns only a proved, final answer."""
         asked = self.ask(contract, key, args, metadata=metadata, links=links, statement=statement)
         return self.wait(asked.id, timeout=timeout)
+
+    def ask_one_off(self, key: str, **question: Unpack[api.OneOffBody]) -> Acknowledged:
+        """`ask`, for a question that needs no template or contract."""
+        args: dict[str, Any] = dict(sorted(question.items()))  # A repeat must have the same bytes.
+        metadata = args.pop("metadata", None)
+        return self.ask("@" + question_id(self._session.author.app, key), key, args, metadata=metadata)
+
+    def decide_one_off(self, key: str, *, timeout: float | None = None, **question: Unpack[api.OneOffBody]) -> Final:
+        """`decide`, for a question that needs no template or contract.
+
+        Its answer is `{"value": ...}`, unless its outcome is unresolved. This waits out its `appeal_window`.
+        By default that is one second, or with `appellants` the network's, which may be hours.
+        """
+        return self.wait(self.ask_one_off(key, **question).id, timeout=timeout)
 
     def ask_all(self, rows: Iterable[Row]) -> list[asking.RowResult]:
         """Asks any number of questions, which reach the log in no particular order.

@@ -94,6 +94,8 @@ class Final(Sealed):
     outcome: Outcome
     answer: dict[str, Any]
     ranges: dict[str, dict[str, float]]
+    quotes: list[api.Quote] = field(default_factory=list)
+    """For a one-off question: the passages that one validator gave, of those who agreed."""
     note: str
     """Codes for why less is due than the answer alone suggests, joined by commas."""
     reason: str
@@ -161,6 +163,9 @@ class Filter(TypedDict, total=False):
     key: str
     status: Literal["pending", "accepted", "final", "undetermined", "open", "ended"]
     outcome: Literal["awarded", "denied", "unresolved", "inconclusive"]
+    cause: str
+    to_retry: bool
+    """Only the unresolved claims that neither you nor their asker has asked again under the key `ID/retry`."""
     named: bool
     disputed: bool
     parked: bool

@@ -218,6 +218,24 @@ class Move(TypedDict):
     template: NotRequired[str | None]
 
 
+class OneOffBody(TypedDict):
+    answer: Literal["bool", "choice", "number"]
+    appeal_window: NotRequired[str | None]
+    appellants: NotRequired[list[str] | None]
+    choices: NotRequired[list[str] | None]
+    ignore: NotRequired[str | None]
+    metadata: NotRequired[dict[str, Any] | None]
+    own: NotRequired[str | None]
+    patience: NotRequired[str | None]
+    public: NotRequired[bool | None]
+    question: str
+    quorum: NotRequired[int | None]
+    reads: NotRequired[Literal["reports", "work"]]
+    sources: list[str]
+    unit: NotRequired[str | None]
+    within: NotRequired[str | None]
+
+
 Parked = TypedDict(
     "Parked",
     {
@@ -274,6 +292,11 @@ class ProposedMove(TypedDict):
 
 class PublishInputBody(TypedDict):
     source: str
+
+
+class Quote(TypedDict):
+    passage: str
+    url: str
 
 
 class Reach(TypedDict):
@@ -764,6 +787,7 @@ class Question(TypedDict):
     policy_version: NotRequired[int]
     position: NotRequired[int]
     proof: NotRequired[Proof]
+    quotes: NotRequired[list[Quote] | None]
     ranges: NotRequired[Any]
     reason: NotRequired[str]
     receipt: NotRequired[Receipt]
@@ -969,6 +993,7 @@ class Glance(TypedDict):
     policy_version: NotRequired[int]
     position: NotRequired[int]
     proof: NotRequired[Proof]
+    quotes: NotRequired[list[Quote] | None]
     ranges: NotRequired[Any]
     reason: NotRequired[str]
     receipt: NotRequired[Receipt]

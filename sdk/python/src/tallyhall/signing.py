@@ -145,6 +145,11 @@ def terms_digest(source: str, params: Mapping[str, object]) -> str:
     return hash_of("terms", hash_of("template", source), compact(params)).hex()
 
 
+def pin(address: str, document: bytes) -> str:
+    """Returns the source of a one-off question, such that validators take only these very bytes from its address."""
+    return f"{address}#sha256={hashlib.sha256(document).hexdigest()}"
+
+
 def question_id(app: str, key: str) -> str:
     """The id of the question that app asks under key. It is known before any node replies."""
     return hash_of("question", app, key)[:16].hex()

@@ -1,0 +1,33 @@
+package api
+
+import (
+	"strings"
+
+	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/record"
+)
+
+// A retry is an ordinary question whose key names the claim that it takes up. So its id is known, and the hall keeps nothing for it.
+
+// isToRetry reports whether an ended claim is unresolved, and neither its asker nor the reader has retried it.
+// A payer's retry leaves the claim in its asker's list, since the payer may have chosen the moment and the sources.
+func (r *reader) isToRetry(q *client.Question) (bool, error) {
+	if q.Outcome != client.OutcomeUnresolved || q.IsOneOff() || isSequel(q) {
+		return false, nil
+	}
+	for _, app := range []string{r.app, q.App} {
+		seen, err := r.server.look(record.QuestionFor(app, client.RetryKey(q.ID)), false)
+		if err != nil || seen.stage != unknown {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// isSequel reports whether a question only puts another to an earlier edition, whose sources are probably gone, or only tells of a policy that needs a move.
+func isSequel(q *client.Question) bool {
+	id, rest, _ := strings.Cut(q.Key, "/")
+	_, err := record.ParseQuestionID(id)
+	return err == nil && strings.Contains(rest, "edition-") || q.App == accounts.Watcher && strings.HasSuffix(rest, "needs_move")
+}
