@@ -210,6 +210,9 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	// Gossip must be ready for a position before peers are told of it.
 	a.gossip.onStep(&rs)
 	a.progress.advance(&rs, a.courier.silent)
+	if rs.Step == cstypes.RoundStepNewHeight {
+		a.gossip.takeEarly()
+	}
 	if rs.Round == 0 && rs.Step == cstypes.RoundStepPropose {
 		go a.courier.watchProposer(position{height: rs.Height})
 	}

@@ -54,6 +54,7 @@ type shelf struct {
 	height  int64
 	seen    map[itemID]*item    // includes the unchecked
 	items   []*item             // the valid ones, in order of arrival
+	opening []*item             // those of them that may be sent a height early
 	blocks  map[int32]*proposed // by round
 	fresh   map[mesh.Key]int    // how many unseen messages each peer has sent
 	shown   map[majority]bool
@@ -137,7 +138,9 @@ func (g *gossip) tellMade() {
 func (g *gossip) callLast() {
 	if g.called != g.at {
 		g.called = g.at
-		g.cfg.LastCall()
+		if g.cfg.LastCall(); g.isWide() {
+			g.cfg.Flush()
+		}
 	}
 }
 
@@ -224,7 +227,7 @@ func (g *gossip) reserve(height int64, id itemID) *item {
 
 func (g *gossip) shelve(f frame) {
 	if it := g.makePlace(f.at().height, g.idOf(f)); it != nil {
-		it.frame = f
+		g.open.fill(it, f)
 		g.wakePeers()
 	}
 }
