@@ -133,6 +133,7 @@ func newMetrics(n *node) *metrics {
 	total("model_pages_total", "Pages that the model has read.", func() uint64 { return n.desk.Counts().PagesRead })
 	total("model_input_tokens_total", "Tokens sent to the model, as its provider counts them.", func() uint64 { return n.desk.Counts().InputTokens })
 	total("model_output_tokens_total", "Tokens in the model's replies.", func() uint64 { return n.desk.Counts().OutputTokens })
+	total("model_cancelled_total", "Calls that were cancelled to free their slots, since no seat needed them any more.", func() uint64 { return n.desk.Counts().Cancelled })
 	total("model_malformed_total", "Replies that could not be used.", func() uint64 { return n.desk.Counts().Malformed })
 	total("model_errors_total", "Calls that failed or got a malformed reply.", func() uint64 { return n.desk.Counts().CallErrors })
 

@@ -65,6 +65,7 @@ type Desk struct {
 	then    []func()      // only for Run
 	stopped chan struct{}
 	errands errand.Crew
+	cancels map[*judge.Call]context.CancelFunc // of the calls under way; only for Run
 
 	hogs    atomic.Pointer[[]string]
 	backlog atomic.Int64
@@ -82,7 +83,8 @@ type Counts struct {
 	RateWaits                 uint64 // tries that got no turn at their site's rate, which are not among Fetches
 	Calls, CallErrors         uint64
 	Busy, Malformed           uint64 // among CallErrors
-	PagesRead                 uint64 // in calls that got a reply, however malformed
+	Cancelled                 uint64 // among Calls, and not among CallErrors
+	PagesRead                 uint64 // in calls that got a reply, however malformed, or were cancelled
 	InputTokens, OutputTokens uint64
 	Votes                     uint64
 
@@ -99,6 +101,7 @@ func New(cfg judge.Config, web Web, model Model, notebook *Notebook, send func(r
 		events:  make(chan event, maxEvents),
 		hurry:   make(chan struct{}, 1),
 		stopped: make(chan struct{}),
+		cancels: map[*judge.Call]context.CancelFunc{},
 	}
 }
 
@@ -214,7 +217,15 @@ func (d *Desk) begin(ctx context.Context, work judge.Work) {
 	for _, c := range work.Calls {
 		hearing, payer := c.Seat()
 		d.tab.Begin(hearing)
-		d.errands.Go(func() { d.call(ctx, c, hearing, payer) })
+		calling, cancel := context.WithCancel(ctx)
+		d.cancels[c] = cancel
+		d.errands.Go(func() {
+			defer cancel()
+			d.call(calling, c, hearing, payer)
+		})
+	}
+	for _, c := range work.Cancels {
+		d.cancels[c]()
 	}
 	for _, c := range work.Chores {
 		d.errands.Go(func() {
@@ -263,8 +274,12 @@ func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
 func (d *Desk) call(ctx context.Context, c *judge.Call, hearing record.HearingID, payer string) {
 	began := time.Now()
 	reply, spent, err := Ask(ctx, d.model, c)
+	if err != nil && ctx.Err() != nil { // A provider may bill for the prompt of a call that was cancelled.
+		spent.Input, err = cmp.Or(spent.Input, prompt(c).Estimate("").Input), context.Canceled
+	}
 	d.countCall(c, spent, time.Since(began), err)
 	d.post(func(now time.Time) {
+		delete(d.cancels, c)
 		d.tab.Spend(now, d.clock, hearing, payer, record.Tokens{Input: uint64(spent.Input), Output: uint64(spent.Output)})
 		d.judge.OnAnswered(now, c, reply, err)
 	})
@@ -278,10 +293,13 @@ func (d *Desk) countCall(c *judge.Call, spent model.Tokens, took time.Duration, 
 	d.counts.InputTokens += uint64(spent.Input)
 	d.counts.OutputTokens += uint64(spent.Output)
 	malformed := errors.Is(err, judge.ErrMalformed)
-	if c.Reads() && (err == nil || malformed) {
+	cancelled := err == context.Canceled
+	if c.Reads() && (err == nil || malformed || cancelled) {
 		d.counts.PagesRead++
 	}
-	if err != nil {
+	if cancelled {
+		d.counts.Cancelled++
+	} else if err != nil {
 		d.counts.CallErrors++
 	}
 	if errors.Is(err, judge.ErrBusy) {
