@@ -149,7 +149,7 @@ func (w *world) host() kernel.Host {
 	return kernel.Host{Books: w, Shelf: w.shelf, Serves: func(record.Validator) bool { return true }}
 }
 
-func (w *world) snapshot() []byte { return bytes.Join(slices.Collect(w.k.Freeze()), nil) }
+func (w *world) snapshot() []byte { return bytes.Join(slices.Collect(w.k.Freeze(kernel.InTurn)), nil) }
 
 // fork returns a world that has been restored from this one's snapshot.
 func (w *world) fork(snapshot []byte) *world {
