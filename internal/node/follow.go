@@ -75,6 +75,7 @@ func (n *node) previewBlocks(ctx context.Context, previews chan *replica.Block) 
 				block := n.replica.Preview(raw)
 				replace(previews, block)
 				n.onAppealsProposed(block)
+				block.Release()
 				n.metrics.previewSeconds.Observe(time.Since(began).Seconds())
 			}
 		case <-ctx.Done():
@@ -144,6 +145,7 @@ func (n *node) keep(d decided) error {
 	}
 	n.pace.Note(votesIn(block), d.took)
 	n.metrics.applied(block, applied, d.took+time.Since(began))
+	block.Release()
 	for _, v := range applied.Block.BadShares {
 		n.logger.Warn("false seal share", "from", v, "height", block.Height)
 	}
