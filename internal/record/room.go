@@ -38,11 +38,15 @@ func (r *Room) forHidden(n int) []byte {
 
 // A stock lends lists, which may hold what an earlier borrower left in them.
 type stock[T any] struct {
-	all  []T
-	lent int // since the last reset; past the end of all, lists have memory of their own
+	all    []T
+	wanted int // the length that all gets at the next take
+	lent   int // since the last reset; past the end of all, lists have memory of their own
 }
 
 func (s *stock[T]) take(n int) []T {
+	if len(s.all) != s.wanted {
+		s.all = make([]T, s.wanted)
+	}
 	from := s.lent
 	if s.lent += n; s.lent > len(s.all) {
 		return make([]T, n)
@@ -50,11 +54,11 @@ func (s *stock[T]) take(n int) []T {
 	return s.all[from:s.lent:s.lent]
 }
 
-// reset makes room for a block like the last. One large block does not leave it large.
+// reset plans for a block like the last. One large block does not leave it large.
 func (s *stock[T]) reset() {
 	const alwaysKept = 1 << 14
 	if s.lent > len(s.all) || len(s.all) > max(8*s.lent, alwaysKept) {
-		s.all = make([]T, s.lent+s.lent/2)
+		s.all, s.wanted = nil, s.lent+s.lent/2
 	}
 	s.lent = 0
 }

@@ -193,8 +193,9 @@ func oldQuestion(seq uint64) record.QuestionID { return record.QuestionFor("old"
 func (h *history) makeUp() {
 	random := rand.NewChaCha8([32]byte{})
 	for seq, height := uint64(1), uint64(oldHeights); seq <= h.results; height++ {
-		block := store.Block{Level: store.Level{Height: height}, Seals: map[uint64][]byte{height: make([]byte, len(seal.Signature{}))}}
-		leaves := statements{block: &block}
+		var leaves statements
+		block := &leaves.block
+		block.Level.Height, block.Seals = height, map[uint64][]byte{height: make([]byte, len(seal.Signature{}))}
 		for ; len(block.Results) < 250; seq++ {
 			r := store.Result{Location: store.Location{Seq: seq, Height: height}, ID: oldQuestion(seq), Record: make([]byte, recordBytes)}
 			r.Contract, r.Rank = fmt.Sprint("policy-", seq%policies), seq
@@ -207,7 +208,7 @@ func (h *history) makeUp() {
 			}})
 			block.Results = append(block.Results, r)
 		}
-		h.must(h.store.Write(block))
+		h.must(h.store.Write(*block))
 	}
 }
 
