@@ -262,6 +262,7 @@ func (w *world) Held(contract string) bool                             { return 
 func (w *world) AppealsPayer(app, _ string) string                     { return app }
 func (w *world) AppealsFew(_, _ string) bool                           { return true }
 func (w *world) NeedsMove(*certificate.Question) string                { return "" }
+func (w *world) Label(*certificate.Question) (_, _ string)             { return "", "" }
 func (w *world) Binding(*certificate.Question) record.Binding          { return record.Binding{} }
 func (w *world) Load(*certificate.Question, int)                       {}
 func (w *world) Payer(q *certificate.Question) string                  { return q.Contract }

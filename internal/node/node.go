@@ -268,6 +268,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.repeatChanges(ctx) })
 	parts.Go(func() error { return n.followAddress(ctx) })
 	parts.Go(func() error { return n.scrub(ctx) })
+	parts.Go(func() error { return n.keepSums(ctx) })
 	parts.Go(func() error { return n.followSuspicions(ctx) })
 	parts.Go(func() error { return n.awaitRebuilt(ctx) })
 	parts.Go(func() error { return n.watchForForks(ctx) })
