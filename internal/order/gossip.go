@@ -27,7 +27,6 @@ type gossip struct {
 	// intake is held while a proposal or a part, already decoded, is handed to
 	// consensus, so that no part can overtake its proposal. It also guards the part sets.
 	intake sync.Mutex
-	joined []byte // room in which to check a whole block
 	// passing is held while checked votes go to the shelf and to consensus, so that
 	// both take the same one from a validator that has cast two.
 	passing sync.Mutex
