@@ -26,7 +26,7 @@ func (n *node) gather(ctx context.Context, height uint64) {
 		return // It does not know whom to expect.
 	}
 	began := time.Now()
-	if !n.workload.IsHeavy() && !n.log.SpansRegions() {
+	if _, far := n.log.Peers(); far == 0 && !n.workload.IsHeavy() {
 		n.log.AwaitTurnout(ctx, func() order.Turnout { return n.replica.Turnout(height-1, n.home.Settings.Self) })
 	}
 	n.metrics.gatherSeconds.Observe(time.Since(began).Seconds())

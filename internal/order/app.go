@@ -215,8 +215,8 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	if rs.Step == cstypes.RoundStepNewHeight {
 		a.gossip.takeEarly()
 	}
-	if rs.Round == 0 && rs.Step == cstypes.RoundStepPropose {
-		go a.courier.watchProposer(position{height: rs.Height})
+	if rs.Round < watchedRounds && rs.Step == cstypes.RoundStepPropose {
+		go a.courier.watchProposer(position{rs.Height, rs.Round})
 	}
 	// After a block with entries every peer begins the first round untold.
 	foreseen := a.busy && rs.Round == 0 && rs.Step == cstypes.RoundStepPropose

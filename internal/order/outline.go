@@ -113,7 +113,7 @@ func (g *gossip) rebuild(at position) error {
 	err := g.handOver(at, parts, raw)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if s := g.streams.at(at.height); s != nil && time.Since(s.outlined) > g.pause()/2 {
+	if s := g.streams.at(at.height); s != nil && time.Since(s.outlined) > min(g.pause()/2, g.progress.get().stallLimit) {
 		g.spreadAt(at).late = true
 		g.wakePeers()
 	}

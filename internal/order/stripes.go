@@ -275,6 +275,13 @@ func (g *gossip) expectParts(at position, parts uint32) {
 	s := g.spreadAt(at)
 	s.all, s.stirred = firstParts(parts), time.Now()
 	g.watchParts(at, pauses)
+	time.AfterFunc(g.progress.get().stallLimit, func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if g.at == at {
+			g.pullIfStalled()
+		}
+	})
 }
 
 func (g *gossip) watchParts(at position, pausesLeft int) {
@@ -298,8 +305,11 @@ func (g *gossip) watchParts(at position, pausesLeft int) {
 
 // pullIfStalled asks one peer that has the whole block. The caller holds mu.
 func (g *gossip) pullIfStalled() {
-	s := g.spreadAt(g.at)
-	if s.missing().empty() || time.Since(s.stirred) < g.pause() {
+	s, limit := g.spreadAt(g.at), g.pause()
+	if stream := g.unfinished(); stream != nil && !stream.rejoined { // It asks for a few chunks, and not for a block's worth of parts.
+		limit = g.progress.get().stallLimit
+	}
+	if s.missing().empty() || time.Since(s.stirred) < limit {
 		return
 	}
 	able := slices.DeleteFunc(slices.Clone(g.peers), func(p *peer) bool { return !s.with(p).whole || s.with(p).askedForRest })

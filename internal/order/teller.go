@@ -63,7 +63,8 @@ type poll struct {
 // telling is a shelf's part in that. The gossip's mutex guards it.
 type telling struct {
 	heard   map[poll]bool       // a tally has come
-	tallied map[slot]bool       // a tally that holds a majority is shelved
+	tallied map[slot]bool       // a tally that holds enough votes is shelved
+	blocked bool                // one of those has ended the first round; see blocked.go
 	rows    map[voteHead][]byte // of the votes for which this node is a teller
 	kept    []*item             // shelved, but not yet among the items
 	keptFor slot                // the latest step of those
@@ -89,6 +90,8 @@ func (g *gossip) tell(v *types.Vote, f frame) haste {
 	r, wanted, when := g.chain.at(v.Height), nearTellers, atOnce
 	if !r.hasTellers() {
 		return atOnce
+	} else if g.open.isMoot(slotOf(v).slot) {
+		return keptBack
 	} else if g.isWide() {
 		wanted = mostTellers
 	}
@@ -135,8 +138,8 @@ func (g *gossip) count(p packedVote) {
 		return
 	}
 	s.rows[p.voteHead] = append(s.rows[p.voteHead], p.row[:]...)
-	if rows := s.rows[p.voteHead]; len(rows) == r.supermajority()*rowBytes {
-		s.tallied[p.step()] = true
+	if rows := s.rows[p.voteHead]; len(rows) == r.enough(p.voteHead)*rowBytes {
+		g.noteTallied(p.voteHead)
 		g.shelve(tallyFrame(r, p.at, g.cfg.Self, g.cfg.Key, slices.Concat(p.choice[:], rows)))
 	}
 }
@@ -180,8 +183,8 @@ func (g *gossip) admitTally(p *peer, f frame) (news bool, err error) {
 	if len(votes) == 0 || slices.Contains(g.checked.check(g.chain, votes...), false) {
 		return true, nil
 	}
-	if len(votes) >= r.supermajority() {
-		g.settle(from.slot)
+	if len(votes) >= r.enough(packed[0].voteHead) {
+		g.settle(packed[0].voteHead)
 	}
 	g.pass(keptBack, votes...)
 	return true, nil
@@ -201,11 +204,11 @@ func (g *gossip) shelveTally(from poll, f frame) {
 	g.shelve(f)
 }
 
-// settle notes that a step's tally has proved to hold a majority.
-func (g *gossip) settle(step slot) {
+// settle notes that a tally has proved to hold enough votes.
+func (g *gossip) settle(h voteHead) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.open.tallied[step] = true
+	g.noteTallied(h)
 }
 
 // A haste says when a vote that is shelved goes on to the peers.
@@ -228,7 +231,7 @@ func (g *gossip) passOn(it *item, step slot, when haste) {
 	time.AfterFunc(g.progress.get().tellerLimit+g.longestTrip(), func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if s.keptFor != step {
+		if s.keptFor != step || s.isMoot(step) {
 			return
 		}
 		s.items, s.kept, s.keptFor = append(s.items, s.kept...), nil, slot{}
