@@ -50,7 +50,7 @@ var mayKnow = map[string]string{
 	"epoch":          "record hall seal strictjson",
 	"store/pebblefs": "durable",
 	"order":          "durable signatures store/pebblefs turns",
-	"store":          "sha record durable",
+	"store":          "sha record seal config durable",
 	"book":           "record contract client web/notation web/selector",
 	"client":         "record seal",
 	"cli/explain":    "client",

@@ -160,11 +160,11 @@ func (s *stage) host() hall.Host {
 	return hall.Host{Host: trusting, Archive: s, Serves: func(record.Validator) bool { return true }}
 }
 
-func (s *stage) Ended(id record.QuestionID) (record.Digest, uint64, bool) {
+func (s *stage) Ended(id record.QuestionID, request record.Digest) (same, ok bool) {
 	if q := s.ended[id]; q != nil {
-		return q.Request, q.Ended.Height, true
+		return q.Request == request, true
 	}
-	return record.Digest{}, 0, false
+	return false, false
 }
 
 func (s *stage) say(later int, v record.Validator, records record.Records) {

@@ -10,10 +10,11 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/store/lthash"
+	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
 )
 
-// A Location is what the hall needs to know of an ended question.
+// A Location says where a question ended, and which request asked it.
 type Location struct {
 	_       struct{} `cbor:",toarray"`
 	Seq     uint64   // its place in the order of ending, from 1
@@ -36,6 +37,8 @@ type Result struct {
 	Asker    string `cbor:"-"`
 	Contract string `cbor:"-"`
 	Rank     uint64 `cbor:"-"`
+	// Digest may be the statement's leaf, which spares Write a hash.
+	Digest record.Digest `cbor:"-"`
 }
 
 // NewResult returns a result as Write takes it, but for its vote record.
@@ -46,111 +49,85 @@ func NewResult(r *record.Result, seq, height uint64, leaf int, statement []byte)
 	}
 }
 
+// indexed returns its value in the index of ids.
+func (r *Result) indexed() ids.Value {
+	leaf := r.Digest
+	if leaf == (record.Digest{}) {
+		leaf = seal.Leaf(r.Statement)
+	}
+	return ids.NewValue(r.Location.Seq, r.Location.Request, leaf)
+}
+
 // Find returns the result of a question, if it has ended.
 func (s *Store) Find(id record.QuestionID) (_ Result, found bool, _ error) {
-	seqs, err := s.seqsOf(id)
-	if err != nil || seqs[0] == 0 {
+	values, err := s.Locate(id)
+	if err != nil || values[0].Seq() == 0 {
 		return Result{}, false, err
 	}
-	result, err := s.resultOf(id, seqs[0])
+	result, err := s.Result(values[0].Seq())
+	if err == nil && result.ID != id {
+		err = s.Fail(durable.Corruptf("result %d is indexed under another id", result.Location.Seq))
+	}
 	return result, err == nil, err
 }
 
-// Locate is a quicker [Store.Find], for the location alone.
-func (s *Store) Locate(id record.QuestionID) (_ Location, found bool, _ error) {
-	seqs, err := s.seqsOf(id)
-	if err != nil || seqs[0] == 0 {
-		return Location{}, false, err
-	}
-	location, err := s.locationOf(id, seqs[0])
-	return location, err == nil, err
-}
-
-func (s *Store) locationOf(id record.QuestionID, seq uint64) (Location, error) {
-	s.indexing.RLock()
-	location, isRecent := s.recent.get(seq)
-	s.indexing.RUnlock()
-	if isRecent {
-		return location, nil
-	}
-	result, err := s.resultOf(id, seq)
-	return result.Location, err
-}
-
-// LocateAll is a quicker [Store.Locate] for many questions. The location of one that is not found is zero.
-func (s *Store) LocateAll(ids []record.QuestionID) (map[record.QuestionID]Location, error) {
-	seqs, err := s.seqsOf(ids...)
-	if err != nil {
-		return nil, err
-	}
-	locations := make(map[record.QuestionID]Location, len(ids))
-	var ended []int
-	for i, id := range ids {
-		locations[id] = Location{}
-		if seqs[i] > 0 {
-			ended = append(ended, i)
-		}
-	}
-	slices.SortFunc(ended, func(i, j int) int { return cmp.Compare(seqs[i], seqs[j]) }) // so that no frame is read twice
-	for _, i := range ended {
-		if locations[ids[i]], err = s.locationOf(ids[i], seqs[i]); err != nil {
-			return nil, err
-		}
-	}
-	return locations, nil
-}
-
-func (s *Store) seqsOf(ids ...record.QuestionID) ([]uint64, error) {
+// Locate returns what the index of ids has for each question, or zero for one that has not ended. It reads no result.
+func (s *Store) Locate(questions ...record.QuestionID) ([]ids.Value, error) {
 	if !s.using.TryRLock() {
 		return nil, ErrClosed
 	}
 	defer s.using.RUnlock()
 	s.indexing.RLock()
 	defer s.indexing.RUnlock()
-	seqs, err := s.ids.Find(ids...)
-	return seqs, cmp.Or(s.Fail(err), s.Err()) // After any failure a write may be missing, so "not found" would be a guess.
+	values, err := s.ids.Find(questions...)
+	return values, cmp.Or(s.Fail(err), s.Err()) // After any failure a write may be missing, so "not found" would be a guess.
 }
 
-func (s *Store) resultOf(id record.QuestionID, seq uint64) (Result, error) {
-	result, err := s.Result(seq)
-	if err == nil && result.ID != id {
-		err = s.Fail(durable.Corruptf("result %d is indexed under another id", seq))
-	}
-	return result, err
-}
-
-// An IDSum is what a checkpoint says of the index of ids. With it the index can be checked without any segment.
-type IDSum struct {
-	_       struct{} `cbor:",toarray"`
-	Through uint64   // the seq of the last result in it
-	Sum     lthash.Sum
-}
-
-// Add takes one more result, in any order.
-func (s *IDSum) Add(id record.QuestionID, seq uint64) {
-	s.Through = max(s.Through, seq)
-	s.Sum.Add(record.Hash("id", id[:], record.Number(seq)))
-}
-
-// SumIDs reads the whole index, and sums the results up to a seq. It calls rest now and then, and stops at its error.
-func (s *Store) SumIDs(through uint64, rest func() error) (sum IDSum, _ error) {
-	const betweenRests = 256
-	var visited int
+// EachID visits the index's results up to a seq, in no order. It stops at visit's error, which does not fail the store.
+func (s *Store) EachID(through uint64, visit func(record.QuestionID, ids.Value) error) error {
 	var stopped error
-	err := s.ids.Each(func(id record.QuestionID, seq uint64) error {
-		if seq <= through {
-			sum.Add(id, seq)
-		}
-		visited++
-		if visited%betweenRests == 0 {
-			stopped = rest()
+	err := s.ids.Each(func(id record.QuestionID, v ids.Value) error {
+		if v.Seq() <= through {
+			stopped = visit(id, v)
 		}
 		return stopped
 	})
 	if stopped != nil {
-		return sum, stopped
+		return stopped
 	}
-	return sum, s.Fail(err)
+	return s.Fail(err)
+}
+
+// SumIDs reads the whole index, and sums the results up to a seq. It calls rest now and then, and stops at its error.
+func (s *Store) SumIDs(through uint64, rest func() error) (sum ids.Sum, _ error) {
+	const betweenRests = 256
+	err := s.EachID(through, func(id record.QuestionID, v ids.Value) error {
+		sum.Add(id, v)
+		if sum.Count%betweenRests == 0 {
+			return rest()
+		}
+		return nil
+	})
+	return sum, err
+}
+
+// LastOfOwners returns the seq of each owner's last result, up to a given one.
+func (s *Store) LastOfOwners(through uint64) (map[string]uint64, error) {
+	last := map[string]uint64{}
+	for from := []byte{byOwner}; ; {
+		var owner string
+		found, err := s.seek(from, []byte{byOwner + 1}, func(key, _ []byte) error {
+			owner = string(key[2 : len(key)-8])
+			return nil
+		})
+		if found {
+			err = s.OfOwner(owner, through+1, func(seq uint64) bool { last[owner] = seq; return false })
+		}
+		if !found || err != nil {
+			return last, err
+		}
+		from = nameKey(byOwner, owner, math.MaxUint64)
+	}
 }
 
 // Result returns the result with a sequence number that the store gave out.

@@ -87,7 +87,6 @@ type shared struct {
 	writing  sync.Mutex
 	indexing sync.RWMutex // held while the database has results that the index of ids lacks
 	writer   writer
-	recent   recent // under indexing
 }
 
 // Open opens the store in dir, or makes one. The real disk is [vfs.Default].
@@ -134,7 +133,7 @@ func (s *Store) openHistory() (err error) {
 		return err
 	}
 	return s.After(s.ids.Last(), func(r Result) bool {
-		s.ids.Add(r.ID, r.Location.Seq)
+		s.ids.Add(r.ID, r.indexed())
 		return true
 	})
 }

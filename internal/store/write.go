@@ -60,8 +60,7 @@ func (s *Store) Write(b Block) error {
 		return s.Fail(err)
 	}
 	for i := range b.Results {
-		s.ids.Add(b.Results[i].ID, b.Results[i].Location.Seq)
-		s.recent.add(b.Results[i].Location)
+		s.ids.Add(b.Results[i].ID, b.Results[i].indexed())
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
 )
 
 // An Ended is a question as the archive keeps it.
@@ -304,15 +305,24 @@ func (r *Replica) tree(from *store.Store, height uint64) (*seal.Tree, error) {
 // archive lets the hall tell a repeated question from a new one.
 type archive struct{ *Replica }
 
-func (a archive) Ended(id record.QuestionID) (request record.Digest, height uint64, ok bool) {
+func (a archive) Ended(id record.QuestionID, request record.Digest) (same, ok bool) {
+	v := a.indexed(id)
+	ok = endedBy(v, a.ended.Load())
+	return ok && v.AskedBy(request), ok
+}
+
+func (a archive) indexed(id record.QuestionID) ids.Value {
 	if a.applying != nil {
-		if location, looked := a.applying.rehearsal.archived[id]; looked {
-			return location.Request, location.Height, location.Height > 0
+		if v, looked := a.applying.rehearsal.archived[id]; looked {
+			return v
 		}
 	}
-	location, found, err := a.stored().Locate(id)
+	values, err := a.stored().Locate(id)
 	if err != nil {
 		a.store.Halt(err) // the hall is halfway through a block, and a guess could give the question a second answer
 	}
-	return location.Request, location.Height, found
+	return values[0]
 }
+
+// endedBy reports whether a question is among the results up to a seq. The store of a node that replays the log also has later ones.
+func endedBy(v ids.Value, last uint64) bool { return v.Seq() > 0 && v.Seq() <= last }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -93,6 +94,7 @@ type summary struct {
 	Due      certificate.Clock // when the checkpoint's statement is
 	Lobby    []lobbyEntry
 	Register []byte
+	LastOf   map[string]uint64
 }
 
 // A draft is a checkpoint that is not sealed yet.
@@ -154,7 +156,7 @@ func (r *Replica) take() *draft {
 	d.due += min(time.Duration(d.cut.Rows())*summingARow, mostSumming)
 	first := record.Encode(summary{
 		Link: r.link, Noticed: r.noticed, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
-		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due, Lobby: r.lobby.entries, Register: r.register.Snapshot(),
+		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due, Lobby: r.lobby.entries, Register: r.register.Snapshot(), LastOf: r.lastOf,
 	})
 	latest, frozen, wanted := *r.latest.Load(), r.hall.Freeze(), !r.saving.Load()
 	if latest.ids == nil {
@@ -244,6 +246,7 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 		return fmt.Errorf("restore the checkpoint of height %d: %w", label.Height, err)
 	}
 	r.link, r.noticed = s.Link, s.Noticed
+	maps.Copy(r.lastOf, s.LastOf)
 	if label.Proof.Height == label.Height { // An upgrade's is under its own height's root, and so cannot name that.
 		r.link.Height = label.Height
 		r.link.Root, _ = label.Proof.Root() // It has been verified.

@@ -59,11 +59,11 @@ type fragileNode struct {
 // memoryArchive serves a hall that has no disk.
 type memoryArchive map[record.QuestionID]*certificate.Question
 
-func (a memoryArchive) Ended(id record.QuestionID) (record.Digest, uint64, bool) {
+func (a memoryArchive) Ended(id record.QuestionID, request record.Digest) (same, ok bool) {
 	if q := a[id]; q != nil {
-		return q.Request, q.Ended.Height, true
+		return q.Request == request, true
 	}
-	return record.Digest{}, 0, false
+	return false, false
 }
 
 // Random logs with long windows, appeals, parked questions, quarantines, watches, sweeps, and policies that expire and are renewed.

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
 )
 
 // Checksums keep a damaged byte from being read, but cannot tell that whole files
@@ -75,9 +76,9 @@ func (r *Replica) scrubIDs(ctx context.Context, rest func(context.Context) error
 	if saved == nil {
 		return err
 	}
-	var sealed store.IDSum
+	var sealed ids.Sum
 	_, labelErr := ReadLabel(saved)
-	start, err := io.ReadAll(io.LimitReader(saved, 2*int64(len(sealed.Sum))))
+	start, err := io.ReadAll(io.LimitReader(saved, 2*int64(len(sealed.Hash))))
 	_, decodeErr := record.DecodeFirst(start, &sealed)
 	if err := errors.Join(labelErr, err, decodeErr, saved.Close(), rows.Close()); err != nil {
 		return r.store.Fail(err)
@@ -207,10 +208,14 @@ func (r *Replica) checkResult(level store.Level, before uint64, stored store.Res
 		byContract = next.Location
 		return false
 	})
-	byOwner := r.previous(result.Owner, seq+1)
+	var byOwner uint64
+	ownerErr := r.store.OfOwner(result.Owner, seq+1, func(found uint64) bool {
+		byOwner = found
+		return false
+	})
 	votes, err := r.store.Record(stored)
 	switch {
-	case errors.Join(idErr, contractErr, err, r.store.Err()) != nil:
+	case errors.Join(idErr, contractErr, ownerErr, err, r.store.Err()) != nil:
 		return r.store.Err()
 	case byID.Location != want || byContract != want || byOwner != seq:
 		return r.store.Fail(durable.Corruptf("result %d is missing from an index", seq))

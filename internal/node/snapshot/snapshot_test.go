@@ -218,8 +218,7 @@ func (p *past) holds(a *Asker, got *Snapshot, recordsFrom uint64) {
 			p.Fatalf("height %d is %+v", height, level)
 		}
 		for _, want := range want.Results {
-			entry, _, _ := a.Store.Locate(want.ID)
-			got, err := a.Store.Result(entry.Seq)
+			got, _, err := a.Store.Find(want.ID)
 			p.must(err)
 			if got.Record, _ = a.Store.Record(got); height < recordsFrom {
 				want.Record = nil

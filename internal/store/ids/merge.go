@@ -22,7 +22,7 @@ func (x *Index) beginSaving() {
 		s.after = x.tables[len(x.tables)-1].through
 	}
 	saving := x.recent
-	x.saving, x.recent = saving, make(map[record.QuestionID]uint64, x.least)
+	x.saving, x.recent = saving, make(map[record.QuestionID]Value, x.least)
 	x.work(func() error {
 		if err := x.owner.Flush(); err != nil {
 			return err
@@ -39,12 +39,12 @@ func (x *Index) beginSaving() {
 	})
 }
 
-func (x *Index) sorted(seqs map[record.QuestionID]uint64) cursor {
-	entries, block := make([]entry, 0, len(seqs)), new(record.QuestionID)
-	for id, seq := range seqs {
+func (x *Index) sorted(values map[record.QuestionID]Value) cursor {
+	entries, block := make([]entry, 0, len(values)), new(record.QuestionID)
+	for id, v := range values {
 		*block = id
 		x.cipher.Encrypt(block[:], block[:])
-		entries = append(entries, entry{keyIn(block[:]), seq})
+		entries = append(entries, entry{keyIn(block[:]), v})
 	}
 	slices.SortFunc(entries, func(a, b entry) int { return a.key.compare(b.key) })
 	return func() (e entry, _ error) {
