@@ -133,11 +133,12 @@ type Ended struct {
 
 // Health is how a node is doing.
 type Health struct {
-	CaughtUp   bool
-	Unheard    bool          // the log has long taken nothing that this node sends
-	Overloaded bool          // new questions should be refused
-	Hogs       []string      // if set, only those of these applications
-	Backlog    time.Duration // how long new work would queue
-	Ended      uint64        // the Seq of the last result
-	Forgone    uint64        // up to this height, over two thirds of the validators lack the notices that this one does
+	CaughtUp     bool
+	LacksHistory bool          // it votes, but has yet to fetch some old results
+	Unheard      bool          // the log has long taken nothing that this node sends
+	Overloaded   bool          // new questions should be refused
+	Hogs         []string      // if set, only those of these applications
+	Backlog      time.Duration // how long new work would queue
+	Ended        uint64        // the Seq of the last result
+	Forgone      uint64        // up to this height, over two thirds of the validators lack the notices that this one does
 }

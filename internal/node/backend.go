@@ -126,7 +126,7 @@ func (b backend) SealAt(height uint64) (*seal.Proof, error) { return b.replica.S
 
 func (b backend) Health() api.Health {
 	hogs := b.desk.Hogs()
-	return api.Health{CaughtUp: b.caughtUp(), Unheard: b.outbox.Unheard() > longSilence, Overloaded: len(hogs) > 0, Hogs: hogs, Backlog: b.desk.Backlog(), Ended: b.replica.EndedCount(), Forgone: b.forgone.Load()}
+	return api.Health{CaughtUp: b.caughtUp(), LacksHistory: b.lacksHistory(), Unheard: b.outbox.Unheard() > longSilence, Overloaded: len(hogs) > 0, Hogs: hogs, Backlog: b.desk.Backlog(), Ended: b.replica.EndedCount(), Forgone: b.forgone.Load()}
 }
 
 // caughtUp is for people and load balancers. No promise rests on it.

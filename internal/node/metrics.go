@@ -115,6 +115,21 @@ func newMetrics(n *node) *metrics {
 		return convicted
 	})
 	gauge("caught_up", "1 while this validator is taking duties.", func() float64 { return oneIf(n.caughtUp()) })
+	gauge("missing_blocks", "Blocks whose results this validator has yet to fetch, after a snapshot. It votes meanwhile, but is not ready.", func() float64 {
+		hole := n.store.Hole()
+		return float64(hole.Last.Height - min(hole.After.Height, hole.Last.Height))
+	})
+	gauge("archive_failing", "1 if the last try to move history to the archive, or to check it there, failed.", func() float64 {
+		return oneIf(n.archiveFailing.Load() || n.adoptionFailing.Load() && n.lacksHistory())
+	})
+	gauge("archive_copied_height", "The last block whose history is in the archive.", func() float64 { copied, _ := n.store.Copied(); return float64(copied) })
+	gauge("archive_dropped_height", "The last block whose history has left this disk.", func() float64 { return float64(n.store.Floor()) })
+	total("archive_read_errors_total", "Reads of archived history that failed.", func() uint64 {
+		if n.archive == nil {
+			return 0
+		}
+		return n.archive.FailedReads()
+	})
 	gauge("halted", "1 once this validator has stopped on purpose; it then has no other metric.", func() float64 { return 0 })
 	gauge("rebuilding", "1 while this validator is replacing damaged data from its peers.", func() float64 { return oneIf(n.rebuilding.Load()) })
 	gauge("damaged_at_seconds", "When this process began to replace damaged data, in Unix time; 0 if it has not.", func() float64 { return float64(n.damagedAt) })

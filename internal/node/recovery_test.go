@@ -25,7 +25,7 @@ import (
 
 // The test binary is also the validators' program.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && slices.Contains([]string{"node", "change", "recover", "vouch", "export", "verify", "evidence", "backup", "restore", "emergency"}, os.Args[1]) {
+	if len(os.Args) > 1 && slices.Contains([]string{"node", "change", "recover", "vouch", "export", "verify", "evidence", "backup", "restore", "emergency", "doctor"}, os.Args[1]) {
 		os.Exit(cli.Main())
 	}
 	if len(os.Args) > 2 && os.Args[1] == "rigged" {

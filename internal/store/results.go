@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -37,6 +38,7 @@ type Result struct {
 	Asker    string `cbor:"-"`
 	Contract string `cbor:"-"`
 	Rank     uint64 `cbor:"-"`
+	Gap      bool   `cbor:"-"` // it has a position and is undetermined, so it may have ended before those ahead of it
 	// Digest may be the statement's leaf, which spares Write a hash.
 	Digest record.Digest `cbor:"-"`
 }
@@ -45,7 +47,7 @@ type Result struct {
 func NewResult(r *record.Result, seq, height uint64, leaf int, statement []byte) Result {
 	return Result{
 		Location: Location{Seq: seq, Height: height, Request: r.Request}, ID: r.Question, Leaf: leaf, Statement: statement,
-		Owner: r.Owner, Asker: r.Asked.App, Contract: r.Contract, Rank: r.Rank(seq),
+		Owner: r.Owner, Asker: r.Asked.App, Contract: r.Contract, Rank: r.Rank(seq), Gap: r.Position > 0 && !r.Final,
 	}
 }
 
@@ -113,21 +115,26 @@ func (s *Store) SumIDs(through uint64, rest func() error) (sum ids.Sum, _ error)
 
 // LastOfOwners returns the seq of each owner's last result, up to a given one.
 func (s *Store) LastOfOwners(through uint64) (map[string]uint64, error) {
+	onDisk, diskErr := s.namesAfter([]byte{byOwner})
+	archived, err := s.namesAfter([]byte{packsOf, byOwner})
 	last := map[string]uint64{}
-	for from := []byte{byOwner}; ; {
-		var owner string
-		found, err := s.seek(from, []byte{byOwner + 1}, func(key, _ []byte) error {
-			owner = string(key[2 : len(key)-8])
-			return nil
-		})
-		if found {
-			err = s.OfOwner(owner, through+1, func(seq uint64) bool { last[owner] = seq; return false })
-		}
-		if !found || err != nil {
-			return last, err
-		}
-		from = nameKey(byOwner, owner, math.MaxUint64)
+	for _, owner := range slices.Concat(onDisk, archived) {
+		err = cmp.Or(err, s.OfOwner(owner, through+1, func(seq uint64) bool { last[owner] = seq; return false }))
 	}
+	return last, cmp.Or(diskErr, err)
+}
+
+// namesAfter returns each name that follows a prefix in the keys on the disk.
+func (s *Store) namesAfter(prefix []byte) (names []string, err error) {
+	err = s.onDisk(&pebble.IterOptions{LowerBound: prefix}, func(it *pebble.Iterator) error {
+		for more := it.First(); more && bytes.HasPrefix(it.Key(), prefix); {
+			end := len(prefix) + 1 + int(it.Key()[len(prefix)])
+			names = append(names, string(it.Key()[len(prefix)+1:end]))
+			more = it.SeekGE(append(bytes.Clone(it.Key()[:end]), pastAll...))
+		}
+		return nil
+	})
+	return names, err
 }
 
 // Result returns the result with a sequence number that the store gave out.
@@ -154,7 +161,7 @@ func (s *Store) ResultAfter(seq uint64) (next Result, err error) {
 // After visits the results that follow seq in the order of ending, for as long
 // as visit returns true.
 func (s *Store) After(seq uint64, visit func(Result) bool) error {
-	return s.span(results, seq, func(it *pebble.Iterator) error {
+	return s.span(results, seq, func(it cursor) error {
 		for more := it.SeekGE(append(numberKey(results, seq), 0)); more; more = it.Next() {
 			_, rows, err := s.rows(it.Value())
 			if err != nil {
@@ -171,7 +178,7 @@ func (s *Store) After(seq uint64, visit func(Result) bool) error {
 
 // Among visits the results with some rising sequence numbers, and reads no frame twice. It passes over a number that none has.
 func (s *Store) Among(seqs []uint64, visit func(Result) bool) error {
-	return s.span(results, 0, func(it *pebble.Iterator) error {
+	return s.span(results, 0, func(it cursor) error {
 		for len(seqs) > 0 && it.SeekGE(numberKey(results, seqs[0])) {
 			_, rows, err := s.rows(it.Value())
 			if err != nil {
@@ -191,7 +198,7 @@ func (s *Store) Among(seqs []uint64, visit func(Result) bool) error {
 // Before visits the results that come before seq, newest first, for as long as
 // visit returns true.
 func (s *Store) Before(seq uint64, visit func(Result) bool) error {
-	return s.span(results, 0, func(it *pebble.Iterator) error {
+	return s.span(results, 0, func(it cursor) error {
 		for more := seekHolder(it, numberKey(results, seq)); more; more = it.Prev() {
 			_, rows, err := s.rows(it.Value())
 			if err != nil {
@@ -208,7 +215,7 @@ func (s *Store) Before(seq uint64, visit func(Result) bool) error {
 }
 
 // seekHolder is for keys that each stand for a run of numbers, and end in its last. It goes to the highest that may hold one below key's.
-func seekHolder(it *pebble.Iterator, key []byte) bool {
+func seekHolder(it cursor, key []byte) bool {
 	if it.SeekGE(key) {
 		return true
 	}
@@ -226,14 +233,14 @@ func visitRows(rows []row, visit func(Result) bool) (more bool, _ error) {
 }
 
 // named lends an iterator over the keys of one name in a table.
-func (s *Store) named(table byte, name string, use func(*pebble.Iterator) error) error {
+func (s *Store) named(table byte, name string, use func(cursor) error) error {
 	return s.iterate(&pebble.IterOptions{LowerBound: nameKey(table, name, 0), UpperBound: append(nameKey(table, name, math.MaxUint64), 0)}, use)
 }
 
 // OfOwner visits the sequence numbers below seq of the results on one owner's
 // contracts, newest first, for as long as visit returns true.
 func (s *Store) OfOwner(owner string, seq uint64, visit func(seq uint64) bool) error {
-	return s.named(byOwner, owner, func(it *pebble.Iterator) error {
+	return s.named(byOwner, owner, func(it cursor) error {
 		for more := seekHolder(it, nameKey(byOwner, owner, seq)); more; more = it.Prev() {
 			for _, owned := range slices.Backward(seqsIn(it.Value())) {
 				if owned < seq && !visit(owned) {
@@ -247,7 +254,7 @@ func (s *Store) OfOwner(owner string, seq uint64, visit func(seq uint64) bool) e
 
 // NextOfOwner returns the first sequence number above seq of a result on one owner's contracts, or 0.
 func (s *Store) NextOfOwner(owner string, seq uint64) (next uint64, err error) {
-	err = s.named(byOwner, owner, func(it *pebble.Iterator) error {
+	err = s.named(byOwner, owner, func(it cursor) error {
 		if it.SeekGE(append(nameKey(byOwner, owner, seq), 0)) {
 			owned := seqsIn(it.Value())
 			i, _ := slices.BinarySearch(owned, seq+1)
@@ -261,13 +268,13 @@ func (s *Store) NextOfOwner(owner string, seq uint64) (next uint64, err error) {
 // SeqsOfApp returns the first so many sequence numbers above seq of the results on an application's contracts, and of what it asked. A few others may be among them.
 func (s *Store) SeqsOfApp(app string, seq uint64, most int) ([]uint64, error) {
 	var owned, asked []uint64
-	errOwned := s.named(byOwner, app, func(it *pebble.Iterator) error {
+	errOwned := s.named(byOwner, app, func(it cursor) error {
 		for more := it.SeekGE(append(nameKey(byOwner, app, seq), 0)); more && len(owned) < most; more = it.Next() {
 			owned = append(owned, slices.DeleteFunc(seqsIn(it.Value()), func(own uint64) bool { return own <= seq })...)
 		}
 		return nil
 	})
-	errAsked := s.named(byApp, app, func(it *pebble.Iterator) error {
+	errAsked := s.named(byApp, app, func(it cursor) error {
 		for more := it.SeekGE(nameKey(byApp, app, seq)); more && len(asked) < most; more = it.Next() {
 			asked = append(asked, 1+lastNumberIn(it.Key()))
 		}
@@ -293,21 +300,21 @@ func (s *Store) NextOfApp(app string, seq uint64) (next uint64, err error) {
 // OnContract visits a contract's results whose [record.Result.Rank] is above
 // the given one, in that order, for as long as visit returns true.
 func (s *Store) OnContract(contract string, rank uint64, visit func(Result) bool) error {
-	return s.named(byContract, contract, func(it *pebble.Iterator) error {
-		it.SeekGE(append(nameKey(byContract, contract, rank), 0))
+	return s.named(byContract, contract, func(it cursor) error {
+		it.SeekGE(nameKey(byContract, contract, max(rank, rank+1))) // If the disk has this very key, the archive is not asked.
 		return s.visitListed(it, it.Next, visit)
 	})
 }
 
 // DownContract is [Store.OnContract] the other way: downward, from below the given rank.
 func (s *Store) DownContract(contract string, rank uint64, visit func(Result) bool) error {
-	return s.named(byContract, contract, func(it *pebble.Iterator) error {
+	return s.named(byContract, contract, func(it cursor) error {
 		it.SeekLT(nameKey(byContract, contract, rank))
 		return s.visitListed(it, it.Prev, visit)
 	})
 }
 
-func (s *Store) visitListed(it *pebble.Iterator, step func() bool, visit func(Result) bool) error {
+func (s *Store) visitListed(it cursor, step func() bool, visit func(Result) bool) error {
 	for more := it.Valid(); more; more = step() {
 		seq, _ := binary.Uvarint(it.Value())
 		if result, err := s.Result(seq); err != nil || !visit(result) {

@@ -105,7 +105,7 @@ func (r *Replica) HistoryOf(app string, after uint64, limit int) (history []Ende
 // Those are the results and the notices on its contracts, and of what it asked.
 func (r *Replica) UneventfulUntil(app string, seq uint64) (uint64, error) {
 	last, errLast := r.lastSealedResult() // First, so that the index knows of every result that is passed.
-	next, err := r.stored().NextOfApp(app, seq)
+	next, err := r.stored().ForClients().NextOfApp(app, seq)
 	err = cmp.Or(errLast, err)
 	if err != nil || next == 0 || next > last {
 		return max(seq, last), err
@@ -139,7 +139,7 @@ func (r *Replica) lastSealedResult() (uint64, error) {
 
 // resultBefore returns the last seq below another, or 0. A recovery leaves numbers unused.
 func (r *Replica) resultBefore(next uint64) (seq uint64, err error) {
-	err = r.store.Before(next, func(result store.Result) bool {
+	err = r.store.ForClients().Before(next, func(result store.Result) bool {
 		seq = result.Location.Seq
 		return false
 	})
@@ -154,7 +154,7 @@ func (r *Replica) Notices(ended, height uint64, visit func(ended, height uint64,
 	if err != nil {
 		return err
 	}
-	return r.store.Notices(ended, height, func(n store.Notices) bool {
+	return r.store.ForClients().Notices(ended, height, func(n store.Notices) bool {
 		return (n.Height < newest || n.Height <= sealed) && visit(n.Ended, n.Height, n.List)
 	})
 }
@@ -166,7 +166,7 @@ func (r *Replica) Lacking(ended, height uint64) (uint64, error) {
 		return lacking, err
 	}
 	after := uint64(math.MaxUint64)
-	if err := r.store.After(ended-1, func(last store.Result) bool { after = last.Location.Height + 1; return false }); err != nil {
+	if err := r.store.ForClients().After(ended-1, func(last store.Result) bool { after = last.Location.Height + 1; return false }); err != nil {
 		return 0, err
 	}
 	return r.store.NextLacking(max(height, after))
@@ -216,7 +216,7 @@ func (r *Replica) proveLeaf(height uint64, leaf record.Digest, statement []byte)
 
 // SealAt proves a height's total, which every sealed height has as its second leaf.
 func (r *Replica) SealAt(height uint64) (*seal.Proof, error) {
-	level, err := r.stored().Level(height)
+	level, err := r.stored().ForClients().Level(height)
 	if err != nil {
 		return nil, err
 	}

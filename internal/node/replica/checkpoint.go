@@ -16,6 +16,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
 	"github.com/tallyhall/tallyhall/internal/store/shelf"
 )
 
@@ -79,6 +80,18 @@ func ReadLabel(saved io.Reader) (label Label, err error) {
 	}
 	err = record.Decode(encoded, &label)
 	return label, err
+}
+
+// MostIDSumBytes is the most that [ReadIDSum] reads.
+const MostIDSumBytes = 2 * len(ids.Sum{}.Hash)
+
+// ReadIDSum reads the sum of all ids, with which a checkpoint's content begins.
+func ReadIDSum(content io.Reader) (sum ids.Sum, _ error) {
+	start, err := io.ReadAll(io.LimitReader(content, int64(MostIDSumBytes)))
+	if err == nil {
+		_, err = record.DecodeFirst(start, &sum)
+	}
+	return sum, err
 }
 
 // A summary is all of a replica but its hall.

@@ -57,7 +57,7 @@ func NewLoader(network record.Network, genesis *home.Genesis, s *store.Store, he
 	if r.ids, err = s.SumIDs(head.Ended, func() error { return nil }); err != nil {
 		return nil, err
 	}
-	if r.lastOf, err = s.LastOfOwners(head.Ended); err != nil {
+	if r.lastOf, err = s.ForClients().LastOfOwners(head.Ended); err != nil {
 		return nil, err
 	}
 	r.link, r.last.logBytes = link, head.LogBytes

@@ -51,6 +51,8 @@ type Index struct {
 	recent  map[record.QuestionID]Value
 	saving  map[record.QuestionID]Value // on its way to a table
 	tables  []*table                    // oldest first
+	saved   func() error                // waits until the latest table has been made
+	era     int                         // counts the arrivals that have replaced all the tables
 	workers sync.WaitGroup
 	closed  atomic.Bool
 }

@@ -96,7 +96,11 @@ func (t *table) home(k key) uint64 {
 }
 
 func openTable(fs vfs.FS, dir string, s span) (*table, error) {
-	file, err := fs.Open(fs.PathJoin(dir, s.String()))
+	return openTableAt(fs, fs.PathJoin(dir, s.String()), s)
+}
+
+func openTableAt(fs vfs.FS, path string, s span) (*table, error) {
+	file, err := fs.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, durable.Corrupt(err)
 	} else if err != nil {

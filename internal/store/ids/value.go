@@ -56,6 +56,9 @@ func (s *Sum) Add(id record.QuestionID, v Value) {
 	s.Hash.Add(record.Hash("id", id[:], v[:]))
 }
 
+// Bytes returns the size of all those results, as they are sent to a peer.
+func (s *Sum) Bytes() uint64 { return s.Count * uint64(entryBytes) }
+
 // Join takes all the results of another sum.
 func (s *Sum) Join(other *Sum) {
 	s.Through, s.Count = max(s.Through, other.Through), s.Count+other.Count
