@@ -203,7 +203,7 @@ func (r *Replica) ProveAt(height uint64, statement record.Statement) (*seal.Proo
 }
 
 func (r *Replica) proveLeaf(height uint64, leaf record.Digest, statement []byte) (*seal.Proof, error) {
-	tree, err := r.tree(r.stored(), height)
+	tree, err := r.tree(r.stored().ForClients(), height)
 	if err != nil {
 		return nil, err
 	}
@@ -211,7 +211,7 @@ func (r *Replica) proveLeaf(height uint64, leaf record.Digest, statement []byte)
 	if index < 0 {
 		return nil, fmt.Errorf("height %d has no leaf %s", height, leaf)
 	}
-	return r.prove(r.store, height, index, statement)
+	return r.prove(r.store.ForClients(), height, index, statement)
 }
 
 // SealAt proves a height's total, which every sealed height has as its second leaf.
@@ -220,7 +220,7 @@ func (r *Replica) SealAt(height uint64) (*seal.Proof, error) {
 	if err != nil {
 		return nil, err
 	}
-	return r.prove(r.store, height, 1, record.Encode(level.Summary()))
+	return r.prove(r.store.ForClients(), height, 1, record.Encode(level.Summary()))
 }
 
 // EndedCount returns the Seq of the last result. Until a recovery, that is how many questions have ended.

@@ -24,7 +24,7 @@ func (r *Replica) Contradict(proofs ...seal.Proof) (*seal.Fork, error) {
 				return &fork, nil
 			}
 		}
-		height, err := r.store.NextSealed(theirs.Height)
+		height, err := r.store.ForClients().NextSealed(theirs.Height)
 		if err != nil {
 			return nil, err
 		} else if height == 0 {
