@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store/ids"
+	"github.com/tallyhall/tallyhall/internal/sums"
 )
 
 // A Location says where a question ended, and which request asked it.
@@ -41,6 +42,8 @@ type Result struct {
 	Gap      bool   `cbor:"-"` // it has a position and is undetermined, so it may have ended before those ahead of it
 	// Digest may be the statement's leaf, which spares Write a hash.
 	Digest record.Digest `cbor:"-"`
+
+	Facts sums.Facts `cbor:"-"`
 }
 
 // NewResult returns a result as Write takes it, but for its vote record.
@@ -48,6 +51,7 @@ func NewResult(r *record.Result, seq, height uint64, leaf int, statement []byte)
 	return Result{
 		Location: Location{Seq: seq, Height: height, Request: r.Request}, ID: r.Question, Leaf: leaf, Statement: statement,
 		Owner: r.Owner, Asker: r.Asked.App, Contract: r.Contract, Rank: r.Rank(seq), Gap: r.Position > 0 && !r.Final,
+		Facts: sums.FactsOf(seq, r),
 	}
 }
 

@@ -61,7 +61,7 @@ func (s *Store) write(b Block, hole *Hole) error {
 	for i := range b.Results {
 		s.ids.Add(b.Results[i].ID, b.Results[i].indexed())
 	}
-	return nil
+	return s.sum(b.Results)
 }
 
 // A writer turns a block into frames, and the keys that find them. Its buffers serve every block.
