@@ -51,7 +51,7 @@ var mayKnow = map[string]string{
 	"store/pebblefs": "durable",
 	"order":          "durable signatures store/pebblefs turns",
 	"sums":           "record client",
-	"store":          "sums sha record durable",
+	"store":          "sums sha record seal config durable",
 	"book":           "record contract client web/notation web/selector",
 	"client":         "record seal",
 	"cli/explain":    "client",

@@ -13,11 +13,11 @@ import (
 func (n *node) keepSums(ctx context.Context) error {
 	const catchUpEvery, checkEvery = time.Second, time.Minute
 	for checked := time.Now(); ctx.Err() == nil; sleep(ctx, catchUpEvery) {
-		if n.store.CatchUpSums(ctx) != nil || time.Since(checked) < checkEvery {
+		if n.store.ForClients().CatchUpSums(ctx) != nil || time.Since(checked) < checkEvery {
 			continue
 		}
 		checked = time.Now()
-		if err := n.store.CheckSums(); errors.Is(err, sums.ErrDamaged) {
+		if err := n.store.ForClients().CheckSums(); errors.Is(err, sums.ErrDamaged) {
 			n.logger.Warn("the index for lists and totals was wrong, so it is being built again", "error", err)
 		}
 	}

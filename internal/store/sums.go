@@ -164,7 +164,7 @@ func above(prefix []byte) []byte {
 
 // SeqsOnContract returns those of the first so many of a contract's results, by rank.
 func (s *Store) SeqsOnContract(contract string, most int) (seqs []uint64, err error) {
-	err = s.named(byContract, contract, func(it *pebble.Iterator) error {
+	err = s.named(byContract, contract, func(it cursor) error {
 		for more := it.First(); more && len(seqs) < most; more = it.Next() {
 			seq, _ := binary.Uvarint(it.Value())
 			seqs = append(seqs, seq)
