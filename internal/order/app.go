@@ -230,6 +230,9 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	if rs.Step == cstypes.RoundStepNewHeight && (a.busy || a.pool.hasOwn() || a.ownMotion() != nil) {
 		signal(a.work)
 	}
+	if rs.Step == cstypes.RoundStepNewHeight && a.busy && a.progress.config.TimeoutCommit == 0 && bytes.Equal(a.proposer(), a.address) {
+		beginRound(a.consensus, rs.Height) // Its timers would each wait for a thread, just as the reader takes them all.
+	}
 }
 
 func (c *Comet) isOwn(v *types.Vote) bool { return bytes.Equal(v.ValidatorAddress, c.address) }
