@@ -1,4 +1,4 @@
-// Package heap paces the garbage collector for a process that holds many small objects.
+// Package heap tunes the runtime, and above all its collector, for a process that holds many small objects.
 package heap
 
 import (
@@ -51,6 +51,7 @@ func planFor(validators int) plan {
 
 // follow sets no memory limit, near which the runtime keeps giving back pages that it must soon touch again.
 func (p plan) follow(ctx context.Context) {
+	calmMonitor()
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}

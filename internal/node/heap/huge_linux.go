@@ -1,13 +1,13 @@
 package heap
 
 import (
-	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -38,6 +38,11 @@ func canCollapse() bool {
 
 // collapseAll changes no byte, so it may meet memory that is in use, or that has been unmapped since the list was read.
 func collapseAll() {
+	pagemap, err := os.Open("/proc/self/pagemap")
+	if err != nil {
+		return
+	}
+	defer pagemap.Close()
 	maps, _ := os.ReadFile("/proc/self/maps") // One that is absent has nothing.
 	for line := range strings.Lines(string(maps)) {
 		var from, to, offset uintptr
@@ -47,7 +52,7 @@ func collapseAll() {
 			continue
 		}
 		for at := (from + hugePage - 1) &^ (hugePage - 1); at+hugePage <= to; at += hugePage {
-			if isWellUsed(at) {
+			if isWellUsed(pagemap, at) {
 				advise(at, hugePage, unix.MADV_COLLAPSE)
 			}
 		}
@@ -55,12 +60,19 @@ func collapseAll() {
 }
 
 // isWellUsed reports whether seven eighths of a huge page's worth are in memory. Collapsing brings in the rest.
-func isWellUsed(at uintptr) bool {
-	const smallestPage = 4 << 10
-	var room [hugePage / smallestPage]byte
-	pages := room[:hugePage/os.Getpagesize()]
-	_, _, failure := unix.Syscall(unix.SYS_MINCORE, at, hugePage, uintptr(unsafe.Pointer(&room)))
-	return failure == 0 && bytes.Count(pages, []byte{0}) <= len(pages)/8
+// mincore would be simpler, but systemd's usual filter of system calls ends a process that makes that one.
+func isWellUsed(pagemap *os.File, at uintptr) bool {
+	const smallestPage, entryBytes, present = 4 << 10, 8, 1 << 63
+	pageBytes, absent := os.Getpagesize(), 0
+	var room [hugePage / smallestPage * entryBytes]byte
+	entries := room[:hugePage/pageBytes*entryBytes]
+	_, err := pagemap.ReadAt(entries, int64(at/uintptr(pageBytes))*entryBytes)
+	for entry := range slices.Chunk(entries, entryBytes) {
+		if binary.NativeEndian.Uint64(entry)&present == 0 {
+			absent += pageBytes
+		}
+	}
+	return err == nil && absent <= hugePage/8
 }
 
 func advise(at, size, advice uintptr) (ok bool) {

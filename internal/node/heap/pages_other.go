@@ -7,3 +7,5 @@ import "context"
 func prepare(_, _ int64) {}
 
 func keepHuge(context.Context) {}
+
+func calmMonitor() {}
