@@ -29,6 +29,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
 )
 
 var (
@@ -117,12 +118,12 @@ func (n *aged) replaceHistory() {
 	past := &madeUp{aged: n, store: s, dice: rand.New(rand.NewPCG(1, 2)), positions: map[string]uint64{}, latest: map[string]uint64{}}
 	sum := past.fill(pattern, label.Height-1)
 
-	const endedField = 3
+	const endedField, lastOfField = 3, 10
 	var summary []cbor.RawMessage
-	rest, sumErr := record.DecodeFirst(content.Bytes(), new(store.IDSum))
+	rest, sumErr := record.DecodeFirst(content.Bytes(), new(ids.Sum))
 	rest, err = record.DecodeFirst(rest, &summary)
 	n.must(errors.Join(sumErr, err))
-	summary[endedField] = record.Encode(n.history)
+	summary[endedField], summary[lastOfField] = record.Encode(n.history), record.Encode(past.latest)
 	changed, _ := cbor.Marshal(summary)
 	changed = slices.Concat(record.Encode(sum), changed, rest)
 	label.Size, label.Sum = uint64(len(changed)), sha256.Sum256(changed)
@@ -156,7 +157,7 @@ type madeUp struct {
 }
 
 // fill writes variations of one real result, spread evenly over the days before now.
-func (m *madeUp) fill(pattern store.Result, heights uint64) (sum store.IDSum) {
+func (m *madeUp) fill(pattern store.Result, heights uint64) (sum ids.Sum) {
 	var sealed record.Statement
 	m.must(record.Decode(pattern.Statement, &sealed))
 	first, began := *sealed.Result, time.Now().AddDate(0, 0, -agedDays-1)
@@ -173,7 +174,7 @@ func (m *madeUp) fill(pattern store.Result, heights uint64) (sum store.IDSum) {
 			result := store.NewResult(&r, seq, height, len(b.Level.Leaves), record.Encode(&sealed))
 			result.Record, result.Parts = head, pattern.Parts
 			b.Results, b.Level.Leaves = append(b.Results, result), append(b.Level.Leaves, seal.Leaf(result.Statement))
-			sum.Add(r.Question, seq)
+			sum.Add(r.Question, ids.NewValue(seq, r.Request, b.Level.Leaves[result.Leaf]))
 		}
 		m.finish(&b)
 	}
