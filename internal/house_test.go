@@ -63,7 +63,7 @@ var mayKnow = map[string]string{
 	"api":            "sums record accounts contract ballot certificate kernel spending hall seal epoch client strictjson turns upgrade/legacy",
 	"register":       "record accounts certificate kernel hall seal api/view",
 	"founding":       "record ballot hall seal epoch order node/home strictjson",
-	"node":           "sums record accounts contract ballot certificate kernel steering hall seal epoch client judge web model config durable order store api register strictjson upgrade/stream prefetch",
+	"node":           "sums record accounts contract ballot certificate kernel steering hall seal epoch client judge web model config durable order store api register strictjson upgrade/stream prefetch spending",
 	"rules/payout":   "rules/ledger",
 	"rules/ledger":   "",
 	"rules/globe":    "",
