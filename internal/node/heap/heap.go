@@ -52,12 +52,12 @@ func planFor(validators int) plan {
 // follow sets no memory limit, near which the runtime keeps giving back pages that it must soon touch again.
 func (p plan) follow(ctx context.Context) {
 	calmMonitor()
+	go keepHuge(ctx)
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
 	prepare(p.most+p.most/8, p.least) // An eighth is for stacks and gaps.
 	debug.SetGCPercent(int(p.growth))
-	go keepHuge(ctx)
 	go func() {
 		const leastLive = 4 << 20 // The runtime takes its percentage of no less.
 		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}

@@ -14,8 +14,9 @@ import (
 
 const hugePage = 2 << 20
 
-// keepHuge has the kernel turn well-used small pages into huge ones, until ctx ends. [prepare] cannot reach the runtime's own tables,
-// which the collector reads for every pointer, nor the heap's first megabytes. And each page that the runtime gives back breaks up a huge one.
+// keepHuge has the kernel turn small pages into huge ones, until ctx ends. A node runs through megabytes of code for each block, and in
+// small pages that takes a twentieth more time. Nor can [prepare] reach the runtime's own tables, which the collector reads for
+// every pointer. And each page that the runtime gives back breaks up a huge one. journal/less-garbage.md has the gains.
 func keepHuge(ctx context.Context) {
 	const every = 15 * time.Second
 	if !canCollapse() {
@@ -43,20 +44,37 @@ func collapseAll() {
 		return
 	}
 	defer pagemap.Close()
-	maps, _ := os.ReadFile("/proc/self/maps") // One that is absent has nothing.
-	for line := range strings.Lines(string(maps)) {
-		var from, to, offset uintptr
-		var access, device string
-		var inode uint64
-		if _, err := fmt.Sscanf(line, "%x-%x %s %x %s %d", &from, &to, &access, &offset, &device, &inode); err != nil || access != "rw-p" || inode != 0 {
+	program, _ := os.Readlink("/proc/self/exe")
+	for _, m := range mappings() {
+		isProgram := m.inode != 0 && m.path == program && m.access != "rw-p" // its code and constants
+		if !isProgram && (m.access != "rw-p" || m.inode != 0) {
 			continue
 		}
-		for at := (from + hugePage - 1) &^ (hugePage - 1); at+hugePage <= to; at += hugePage {
-			if isWellUsed(pagemap, at) {
+		for at := (m.from + hugePage - 1) &^ (hugePage - 1); at+hugePage <= m.to; at += hugePage {
+			if isProgram || isWellUsed(pagemap, at) {
 				advise(at, hugePage, unix.MADV_COLLAPSE)
 			}
 		}
 	}
+}
+
+type mapping struct {
+	from, to uintptr
+	access   string
+	inode    uint64 // of its file, or 0
+	path     string
+}
+
+func mappings() (all []mapping) {
+	listed, _ := os.ReadFile("/proc/self/maps") // One that is absent has nothing.
+	for line := range strings.Lines(string(listed)) {
+		var m mapping
+		if _, err := fmt.Sscanf(line, "%x-%x %s %s %s %d", &m.from, &m.to, &m.access, new(string), new(string), &m.inode); err == nil {
+			m.path = strings.TrimSpace(line[max(strings.IndexByte(line, '/'), 0):])
+			all = append(all, m)
+		}
+	}
+	return all
 }
 
 // isWellUsed reports whether seven eighths of a huge page's worth are in memory. Collapsing brings in the rest.

@@ -3,6 +3,8 @@ package heap
 import (
 	"fmt"
 	"os"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"unsafe"
@@ -19,6 +21,17 @@ func kilobytesOf(t *testing.T, figure string, at uintptr) (kilobytes int) {
 		t.Fatal(err, unread)
 	}
 	return kilobytes
+}
+
+func TestTheProgramsCodeIsAmongItsMappings(t *testing.T) {
+	program, err := os.Readlink("/proc/self/exe")
+	code := reflect.ValueOf(collapseAll).Pointer()
+	holdsCode := func(m mapping) bool {
+		return m.from <= code && code < m.to && m.path == program && m.inode != 0 && m.access == "r-xp"
+	}
+	if all := mappings(); err != nil || !slices.ContainsFunc(all, holdsCode) {
+		t.Errorf("%q is not among %v: %v", program, all, err)
+	}
 }
 
 func TestWellUsedPagesBecomeHugeAndOthersStaySmall(t *testing.T) {
