@@ -11,8 +11,13 @@ import (
 	"github.com/tallyhall/tallyhall/internal/order"
 )
 
-// blocksAhead are inspected while the hall is busy with an earlier one.
-const blocksAhead = 2
+const (
+	// blocksAhead are inspected while the hall is busy with an earlier one. A seat reveals
+	// on those, so they cover the few seconds for which a slow hall's seats are waited for.
+	blocksAhead = 12
+	// inspectorLag is how far the inspector may be behind the log before it takes itself to be catching up.
+	inspectorLag = 2
+)
 
 // inspectBlocks reads the log from the checkpoint on.
 func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) error {
@@ -35,6 +40,7 @@ func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) 
 		if err != nil {
 			return err
 		}
+		n.lookAhead(block)
 		select {
 		case blocks <- block:
 		case <-ctx.Done():
@@ -58,7 +64,7 @@ func (n *node) isReplaying(head uint64) bool {
 func (n *node) isAtWork() bool { return n.leastSnapshot() == 0 && n.checkLag() == nil }
 
 func (n *node) inspect(raw order.Block) (*replica.Block, error) {
-	if n.log.Head() > raw.Height+blocksAhead {
+	if n.log.Head() > raw.Height+inspectorLag {
 		return n.replica.InspectLate(raw)
 	}
 	return n.replica.Inspect(raw), nil

@@ -26,7 +26,7 @@ type metrics struct {
 
 	applySeconds, appendSeconds                        prometheus.Histogram
 	batches, skipped, seals, broughtSeals, falseShares prometheus.Counter
-	earlySeals, earlyAppeals                           prometheus.Counter
+	earlySeals, earlyAppeals, earlyReveals             prometheus.Counter
 	final, undetermined                                prometheus.Counter
 	answerSeconds, waitSeconds                         prometheus.Histogram
 	questionTokens                                     prometheus.Histogram
@@ -151,6 +151,7 @@ func newMetrics(n *node) *metrics {
 		seals:        counter("seals_total", "Heights sealed."),
 		broughtSeals: counter("brought_seals_total", "Seals that proposers had combined for the others."),
 		earlySeals:   counter("early_seals_total", "Seals that this node had before the blocks that carried them."),
+		earlyReveals: counter("early_reveals_total", "Votes that this validator revealed before its hall had applied the block that closed them."),
 		earlyAppeals: counter("early_appeals_total", "Seats in appeals of which this validator learned before the log called it."),
 		falseShares:  counter("false_shares_total", "Times that a validator was blamed for a seal share."),
 		final:        counter("final_total", "Questions that ended final."),

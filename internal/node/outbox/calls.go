@@ -20,7 +20,9 @@ func (o *Outbox) TooLate() {
 func (o *Outbox) FirstCall(height uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.call(o.height+1 >= height)
+	hasApplied := o.height+1 >= height
+	o.prompt = o.prompt && hasApplied // A hall that has stalled must not keep back what needs no hall.
+	o.call(hasApplied)
 }
 
 // LastCall says that those votes are ending. If nothing has left since the block was made, what is ready waits no longer.
