@@ -7,14 +7,14 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/judge/lookout"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/order"
 )
 
 const (
-	// blocksAhead are inspected while the hall is busy with an earlier one. A seat reveals
-	// on those, so they cover the few seconds for which a slow hall's seats are waited for.
-	blocksAhead = 12
+	// blocksAhead are inspected while the hall is busy with an earlier one.
+	blocksAhead = lookout.Reach
 	// inspectorLag is how far the inspector may be behind the log before it takes itself to be catching up.
 	inspectorLag = 2
 )

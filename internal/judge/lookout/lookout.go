@@ -16,6 +16,9 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
+// Reach is how many blocks ahead of its hall a lookout should read. They cover the few seconds for which a slow hall's seats are waited for.
+const Reach = 12
+
 // A Lookout stands between one validator's hall and its judge. It is not safe for concurrent use.
 type Lookout struct {
 	self  record.Validator

@@ -2,10 +2,8 @@ package sim
 
 import "time"
 
-// lookAhead has the lookout read the blocks that have come, however far behind the hall is. A paused validator reads them later.
+// lookAhead has the lookout read the next block that has come, and that the hall has yet to apply.
 func (v *validator) lookAhead(at time.Duration) {
-	for _, b := range v.blocks.backlog[v.blocks.seen:v.blocks.arrived] {
-		v.judge.OnForeseen(epoch.Add(at), v.lookout.See(b.batches))
-	}
-	v.blocks.seen = v.blocks.arrived
+	v.judge.OnForeseen(epoch.Add(at), v.lookout.See(v.blocks.backlog[v.blocks.seen].batches))
+	v.blocks.seen++
 }
