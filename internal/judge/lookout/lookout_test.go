@@ -96,9 +96,11 @@ func TestTheHallsDutyIsDoneUnlessTheRevealIsOnItsWay(t *testing.T) {
 		t.Errorf("a reveal that is on its way was followed by duty %d", kind)
 	}
 	for name, mishap := range map[string]func(*Lookout){
-		"it came before the closing": func(l *Lookout) { l.Follow(batch(0, record.Records{Reveals: []record.Reveal{{Hearing: hearing}}}), nil) },
-		"the hearing was parked":     func(l *Lookout) { l.Follow(nil, []kernel.Duty{{Kind: kernel.Release, Matter: matter}}) },
-		"the node fell behind":       (*Lookout).Forget,
+		"it came before the closing": func(l *Lookout) {
+			l.Follow(batch(0, record.Records{Reveals: []record.Reveal{{Hearing: hearing}}}), nil)
+		},
+		"the hearing was parked": func(l *Lookout) { l.Follow(nil, []kernel.Duty{{Kind: kernel.Release, Matter: matter}}) },
+		"the node fell behind":   (*Lookout).Forget,
 	} {
 		l := revealed()
 		if mishap(l); closed(l, commitOf(0)) != kernel.Reveal {
