@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
@@ -47,19 +48,36 @@ func TestTheVotesOfABlockedRoundAreFloodedOnlyIfTheNextStalls(t *testing.T) {
 	})
 }
 
-func TestTwoProposersInARowThatStopAreBothSoonPassedOver(t *testing.T) {
+func TestTwoProposersInARowThatAreCatchingUpAreBothSoonPassedOver(t *testing.T) {
 	virtual.Parallel(t, func(t *testing.T) {
 		n := newBusyNetwork(t, func(*Config) {})
-		height := n.nodes[0].Head() + 2*lookahead
-		turns := func() []int { return []int{n.roster.proposer(int64(height - 1)), n.roster.proposer(int64(height))} }
-		for slices.Contains(turns(), 0) || n.roster.proposer(int64(height-2)) == 0 {
-			height++
+		for after := range 2 {
+			behind := n.roster.turns[(slices.Index(n.roster.turns, 0)+1+after)%n.roster.size()]
+			n.stop(behind)
+			answerRollCalls(t, n.configs[behind])
 		}
-		n.block(0, height-2)
-		n.partition(func(a, _ int) bool { return slices.Contains(turns(), a) })
-		last, next := n.block(0, height-1), n.block(0, height)
-		if took := next.Time.Sub(last.Time); slices.Contains(turns(), next.Proposer) || took > longestGathering {
-			t.Errorf("members %v stopped, and member %d's block came after %v", turns(), next.Proposer, took)
+		first := n.nodes[0].Head() + 2*lookahead
+		for height := first; height < first+uint64(n.roster.size()); height++ {
+			if took := n.block(0, height+1).Time.Sub(n.block(0, height).Time); took > 2*longestGathering {
+				t.Errorf("block %d came after %v", height+1, took)
+			}
+		}
+	})
+}
+
+// Brief cuts leave some nodes with a block and some without, and keep tallies from some, so first rounds end in every way.
+func TestRoundsThatSplitNeitherHaltNorForkTheLog(t *testing.T) {
+	virtual.Parallel(t, func(t *testing.T) {
+		n, random := newBusyNetwork(t, func(*Config) {}), known.Random(t)
+		for range 40 {
+			cut := random.Perm(n.roster.size())[:1+random.IntN(6)]
+			n.partition(func(a, b int) bool { return slices.Contains(cut, a) && !slices.Contains(cut, b) })
+			time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
+			n.partition(func(int, int) bool { return false })
+			n.block(0, n.nodes[0].Head()+1)
+		}
+		if n.agree(n.all()...); n.failed.count.Load() == 0 {
+			t.Error("no round failed")
 		}
 	})
 }

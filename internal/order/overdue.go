@@ -17,7 +17,7 @@ const watchedRounds = 2
 
 // watchProposer returns once a round's proposal has come, or its proposer has answered, or has been passed over.
 func (c *courier) watchProposer(at position) {
-	way, limit := c.routeAt(at.height, at.turn()), c.progress.get().answerLimit
+	way, limit := c.routeAt(at.height, at.turn()), leastTimeout+2*c.progress.get().voting
 	for quiet := at.round > 0 || !c.gossip.missesStream(at.height); ; quiet = true {
 		if way == nil || quiet && !sleep(c.ctx, limit/2) {
 			return
