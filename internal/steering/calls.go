@@ -33,6 +33,7 @@ func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Questio
 	s.excuse(v, p, seats)
 	p.Stuck, p.Wanted = certificate.Moment{}, 0
 	s.callSeats(v.Hearing, seats, spare)
+	s.foretell(v.Hearing, p, &want.first)
 	if p.Weighed && called < mostReaders {
 		s.k.WeighEarly(v.Hearing) // so that the hearing on its text grows too
 	}
