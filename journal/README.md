@@ -202,4 +202,5 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [accounting](accounting.md) | What became of each fault that a review of 249af7a7 listed: fixed, open, a limit, or not examined. |
 | [set-aside](set-aside.md) | Features and speed work wait in one commit, while only bugs are mended. Which of their fixes came back. |
 | [one-offs](one-offs.md) | A question with no template has a contract to itself, which follows from its args and goes when it ends. Its quotes are sealed. |
+| [adjusters](adjusters.md) | A ruling is one more loss in the ledger. It takes all the time that its claim could have had, so a wrong date cannot have a loss paid twice. |
 | [retries](retries.md) | A retry is an ordinary claim under a key that names the old one. The ledger pays it once, and the hall keeps nothing for it. |

@@ -111,6 +111,11 @@ func (b *Books) newPolicies(v *visit, template *Template) (drafts, made []draft,
 		if p.Public && !v.key.Scopes.Has(record.ScopeRead) && b.stored(p.ID) == nil {
 			return nil, nil, blindPublisher()
 		}
+		if p.Adjuster != "" && b.stored(p.ID) == nil {
+			if refused := b.checkEnrolled(p.Adjuster); refused != nil {
+				return nil, nil, d.refusal(refused.Code, refused.Field, "%s", refused.Detail)
+			}
+		}
 		earlier, taken := origins[p.ID]
 		if encoded := b.stored(p.ID); encoded != nil {
 			v.work += time.Duration(len(encoded)) * heldByteWork
@@ -165,6 +170,12 @@ func (d *draft) contract(v *visit, template *Template, now int64) (*Contract, *R
 			return nil, d.refusal(Invalid, "holder", notAHolderKey)
 		}
 		c.Holder = key
+	}
+	if d.Adjuster != "" {
+		if refused := c.mayName(d.Adjuster, template); refused != nil {
+			return nil, d.refusal(refused.Code, "adjuster", "%s", refused.Detail)
+		}
+		c.Adjuster = d.Adjuster
 	}
 	label, field, err := record.NewLabel(d.Currency, d.Metadata)
 	if err != nil {

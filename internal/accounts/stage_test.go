@@ -119,6 +119,8 @@ func (s *stage) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 	}, nil
 }
 
+func (s *stage) RefutesRuling(*accounts.Ask) bool { return false }
+
 func (s *stage) ConsiderAppeal(a *accounts.Appeal) (accounts.Action, *accounts.Refusal) {
 	return func() { s.appeals = append(s.appeals, a) }, nil
 }

@@ -23,11 +23,12 @@ type Filter struct {
 	ExceptOwners string `query:"except_owners" maxLength:"2048" doc:"None on these applications' contracts. Part the names with commas."`
 	ExceptApp    string `query:"except_app" maxLength:"128" doc:"None that this application or holder asked."`
 
-	Named    bool `query:"named" doc:"Without an owner or a contract: also those on any contract that names you, as its holder, an asker or an appellant. Anyone can make one that does."`
+	Named    bool `query:"named" doc:"Without an owner or a contract: also those on any contract that names you, as its holder, an asker, an appellant or its adjuster. Anyone can make one that does."`
 	Disputed bool `query:"disputed" doc:"Only those in dispute now."`
 	Parked   bool `query:"parked" doc:"Only those that wait for pages, models or votes."`
 	Paid     bool `query:"paid" doc:"Only those that have paid something."`
-	ToRetry  bool `query:"to_retry" doc:"Only the unresolved claims that neither you nor their asker has asked again under the key ID/retry."`
+	ToRetry  bool `query:"to_retry" doc:"Only the unresolved claims that neither you nor their asker has asked again under the key ID/retry, and that have had no ruling."`
+	ToRule   bool `query:"to_rule" doc:"Only the unresolved claims that await the ruling of their policy's adjuster. It implies named."`
 
 	AskedAfter       time.Time `query:"asked_after" doc:"Only those asked at or after this time, in RFC 3339."`
 	AskedBefore      time.Time `query:"asked_before" doc:"Only those asked before this time."`
@@ -38,7 +39,7 @@ type Filter struct {
 }
 
 func (f *Filter) wantsOpen() bool {
-	return !f.Paid && !f.ToRetry && f.Cause == "" && f.EndedAfter.IsZero() && f.EndedBefore.IsZero() && f.Status != "ended" && !client.Status(f.Status).Ended()
+	return !f.Paid && !f.ToRetry && !f.ToRule && f.Cause == "" && f.EndedAfter.IsZero() && f.EndedBefore.IsZero() && f.Status != "ended" && !client.Status(f.Status).Ended()
 }
 
 func (f *Filter) wantsEnded() bool {

@@ -55,7 +55,7 @@ type listing struct {
 func (s *server) newestFirst(ctx context.Context, f Filter, contract string) (*listing, error) {
 	who, err := s.reader(ctx)
 	if err == nil {
-		who.named = f.Named
+		who.named = f.Named || f.ToRule
 		f.Owner, err = who.focus(f.Owner, contract), s.sync(ctx) // A cursor may come from a node that is further on.
 	}
 	l := &listing{Filter: f, who: who, contract: contract}
@@ -242,7 +242,7 @@ func (l *listing) addEnded(found []*listed, after place, n int) (_ []*listed, ho
 	var unread error
 	err := l.ended(after.rank, func(rank uint64, r *record.Result) bool {
 		q := client.Sealed(r)
-		isPicked := !wasOpen[q.ID] && l.passes(&q) && l.who.sees(&q)
+		isPicked := !wasOpen[q.ID] && l.passes(&q) && l.who.sees(&q) && (!l.ToRule || l.who.isToRule(&q))
 		if isPicked && l.ToRetry {
 			isPicked, unread = l.who.isToRetry(&q)
 		}
