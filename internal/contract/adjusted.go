@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"strings"
 	"time"
-
-	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // An adjuster gives facts, and the template works out the award as if every site had reported them.
@@ -26,9 +24,8 @@ func (c *Case) RuleGiven(doc []byte, span Span) (Ruled, error) {
 	given, err := c.ruleOnAll(stated)
 	if err != nil {
 		return Ruled{}, err
-	} else if given.Ruling.Award == 0 && record.IsUnsettled(c.Resolve(stated).JSON(), given.Ruling.Note) {
-		why := strings.ReplaceAll(cmp.Or(c.Resolve(stated).Inconclusive(), given.Ruling.reason()), "_", " ")
-		return Ruled{}, &Error{Field: "answer", Problem: "would settle nothing (" + why + ")", Fix: "give exact facts, of a loss that had begun when the claim was made"}
+	} else if why := cmp.Or(c.Resolve(stated).Inconclusive(), given.Ruling.reason()); why != "" && why != OutsideCover {
+		return Ruled{}, &Error{Field: "answer", Problem: "would settle nothing (" + strings.ReplaceAll(why, "_", " ") + ")", Fix: "give exact facts, of a loss that had begun when the claim was made"}
 	} else if !given.Pays() || !t.Dated() {
 		return given, nil
 	} else if !given.Began.Meets(span) {
