@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -24,7 +25,11 @@ const (
 // OutcomeOf returns that of a final answer. Everything that it reads is sealed, so
 // each SDK works it out from a result's proof, and results of earlier releases have one too.
 func OutcomeOf(answer []byte, award, paid int64, note string) Outcome {
-	notes := strings.Split(note, ",")
+	const usual = 8 // so many need no allocation, and a validator does this for every result
+	notes := make([]string, 0, usual)
+	for code := range strings.SplitSeq(note, ",") {
+		notes = append(notes, code)
+	}
 	switch {
 	case record.IsUnsettled(answer, note):
 		return OutcomeUnresolved
@@ -46,6 +51,9 @@ func mayBeShortForADate(answer []byte, award, paid int64, notes []string) bool {
 }
 
 func hasSpanOfTime(answer []byte) bool {
+	if !bytes.Contains(answer, []byte(`"at_least"`)) { // A sealed answer is canonical JSON.
+		return false
+	}
 	var fields map[string]any
 	_ = json.Unmarshal(answer, &fields) // What is no object has no span.
 	for _, value := range fields {
@@ -69,10 +77,5 @@ func NoteToSeal(answer []byte, award, paid int64, note string) string {
 	return note
 }
 
-// Picks reports whether a [Filter] for this outcome picks a question. An accepted question counts by its answer so far.
-func (o Outcome) Picks(q *Question) bool {
-	if o == OutcomeInconclusive {
-		return record.IsInconclusive(q.Answer)
-	}
-	return q.Status != Pending && o == OutcomeOf(q.Answer, q.Award, q.Paid, q.Note)
-}
+// IsInconclusive reports whether an answer says that it is too early to tell, or that the sources conflict.
+func IsInconclusive(answer []byte) bool { return record.IsInconclusive(answer) }

@@ -3805,7 +3805,7 @@ export interface operations {
                 limit?: number;
                 /** @description Only those on contracts made from this. */
                 template?: string;
-                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. Naming an application makes a list of ended questions quick, however many others the network has. */
+                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. */
                 owner?: string;
                 /** @description Only those that this application or holder asked. */
                 app?: string;
@@ -4526,7 +4526,7 @@ export interface operations {
                 limit?: number;
                 /** @description Only those on contracts made from this. */
                 template?: string;
-                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. Naming an application makes a list of ended questions quick, however many others the network has. */
+                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. */
                 owner?: string;
                 /** @description Only those that this application or holder asked. */
                 app?: string;
@@ -4636,7 +4636,7 @@ export interface operations {
             query?: {
                 /** @description Only those on contracts made from this. */
                 template?: string;
-                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. Naming an application makes a list of ended questions quick, however many others the network has. */
+                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. */
                 owner?: string;
                 /** @description Only those that this application or holder asked. */
                 app?: string;
