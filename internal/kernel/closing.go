@@ -10,8 +10,11 @@ import (
 // A Closing says when a hearing's commitments will be closed, so that a seat can tell that from the log before its own hall has
 // applied the block. It is only a forecast. A reveal counts by the closing itself, and one that comes too soon is ignored.
 type Closing struct {
+	Hearing record.HearingID
 	// Rungs are the ways to have enough: Bar commitments among the first so many Seats.
 	Rungs ballot.Ladder
+	// Later, if set, takes their place once any commitment has been closed.
+	Later ballot.Ladder
 	// Of the seats that are closed next, the first so many will be asked for their passages, and for at least their texts.
 	Passages, Texts int
 
@@ -19,30 +22,25 @@ type Closing struct {
 	Stages []Stage            // of those, as of the call
 }
 
-// lastCalled returns the duties that [Kernel.Seat] has just given, for the validators that the host serves.
-func (k *Kernel) lastCalled(h *Hearing) []Duty {
-	first := len(k.out.Duties)
-	for ; first > 0; first-- {
-		if d := &k.out.Duties[first-1]; d.Kind != Sit || d.Hearing != h.ID() || d.Closing != nil {
-			break
-		}
-	}
-	return k.out.Duties[first:]
-}
-
-// Foretell tells the seats that have just been called when their commitments will be closed. It is no move, since it changes
-// only duties. A host serves few of the seats, so forecast is seldom called, and must change nothing either.
+// Foretell follows a call. It tells all the seats whose commitments are still open when those will be closed. It is no move,
+// since it changes only effects. A host serves few of the seats, so forecast is seldom called, and must change nothing either.
 func (k *Kernel) Foretell(h *Hearing, forecast func() Closing) {
-	called := k.lastCalled(h)
-	if len(called) == 0 {
+	if !k.servesUnclosed(h) {
 		return
 	}
 	closing := forecast()
-	closing.Seats, closing.Stages = slices.Clone(h.order[:h.Seats()]), make([]Stage, h.Seats())
+	closing.Hearing, closing.Seats, closing.Stages = h.ID(), slices.Clone(h.order[:h.Seats()]), make([]Stage, h.Seats())
 	for i := range h.steps {
 		closing.Stages[i] = h.steps[i].stage
 	}
-	for i := range called {
-		called[i].Closing = &closing
+	k.out.Closings = append(k.out.Closings, closing)
+}
+
+func (k *Kernel) servesUnclosed(h *Hearing) bool {
+	for i := range h.EachUnrevealed {
+		if h.steps[i].stage < Closed && k.host.Serves(h.order[i]) {
+			return true
+		}
 	}
+	return false
 }

@@ -3,7 +3,7 @@ package node
 import (
 	"sync"
 
-	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/judge/lookout"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
@@ -26,14 +26,14 @@ func (n *node) lookAhead(block *replica.Block) {
 }
 
 // assign gives the judge the duties of a block that the hall has applied.
-func (n *node) assign(block *replica.Block, now certificate.Moment, duties []kernel.Duty) {
+func (n *node) assign(block *replica.Block, effects *hall.Effects, duties []kernel.Duty) {
 	if n.hooks.Duties != nil {
-		duties = n.hooks.Duties(now, duties)
+		duties = n.hooks.Duties(effects.Now, duties)
 	}
 	n.lookout.Lock()
 	defer n.lookout.Unlock()
 	if n.working.Load() == nil {
 		n.lookout.Forget()
 	}
-	n.desk.Assign(now.Clock, n.lookout.Follow(block.Batches, duties))
+	n.desk.Assign(effects.Now.Clock, n.lookout.Follow(block.Batches, duties, effects.Closings))
 }

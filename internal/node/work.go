@@ -83,7 +83,7 @@ func (n *node) work(block *replica.Block, applied replica.Applied, behind bool) 
 			n.logger.Warn("fell behind the log", "height", now.Height, "log", n.log.Head())
 			n.desk.DropTasks()
 		}
-		n.assign(block, now, releases(duties))
+		n.assign(block, &applied.Effects, releases(duties))
 		return
 	}
 
@@ -97,7 +97,7 @@ func (n *node) work(block *replica.Block, applied replica.Applied, behind bool) 
 		n.sign(n.replica.Unsealed()...)
 	}
 	n.post.fresh = false
-	n.assign(block, now, duties)
+	n.assign(block, &applied.Effects, duties)
 }
 
 func releases(duties []kernel.Duty) []kernel.Duty {

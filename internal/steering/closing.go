@@ -7,19 +7,30 @@ import (
 )
 
 // A count waits for the slowest of its reveals, and among five seats or thirty, one usually has a hall that is behind the log.
-// So each seat is told, with its call, at which commitments [outlook.suffice] will find the count covered.
+// So each call tells the seats at which commitments [outlook.suffice] will find the count covered.
 // If steering closes sooner than that, the seat waits for its hall. If it closes later, the seat reveals twice.
 
 // foretell follows a call for a count.
 func (s *Steering) foretell(h *kernel.Hearing, p *plan, t *count.Tally) {
 	s.k.Foretell(h, func() (closing kernel.Closing) {
 		closing.Rungs = t.Needs.UpTo(h.Seats())
-		if kernel.Dissent(t) > 0 { // No bar need be in sight, so it goes by four seats in five.
-			closing.Rungs = ballot.Ladder{{Seats: h.Seats(), Bar: 4*h.Seats()/5 + 1}}
+		if dissent := kernel.Dissent(t); dissent > 0 {
+			closing.Rungs = despite(dissent, closing.Rungs, h.Seats())
+		}
+		if t.Revealed == 0 && h.Paying().Len() > 0 { // The first reveals will bear the hint out.
+			closing.Later = t.Ladders.Sure.UpTo(h.Seats())
 		}
 		if !h.OnWordings() {
 			closing.Passages, closing.Texts = s.lacksPassages(h, p, t), h.LacksTexts(t.Agreed)
 		}
 		return closing
 	})
+}
+
+// despite returns the commitments that cover a divided count. Those who differ reach no bar, and four seats in five are enough without one.
+func despite(dissent int, rungs ballot.Ladder, seats int) (needed ballot.Ladder) {
+	for _, r := range rungs {
+		needed = append(needed, ballot.Rung{Seats: r.Seats, Bar: r.Bar + dissent})
+	}
+	return append(needed, ballot.Rung{Seats: seats, Bar: 4*seats/5 + 1})
 }

@@ -65,16 +65,17 @@ func (l *Lookout) See(batches []record.Verified) (reveals []kernel.Duty) {
 	return reveals
 }
 
-// Follow takes each block once the hall has applied it, with the validator's duties. It returns
-// those for the judge: the same, except that a seat whose reveal is on its way has only to be released.
-func (l *Lookout) Follow(batches []record.Verified, duties []kernel.Duty) []kernel.Duty {
+// Follow takes each block once the hall has applied it, with the validator's duties and the block's forecasts. It returns
+// the duties for the judge: the same, except that a seat whose reveal is on its way has only to be released.
+func (l *Lookout) Follow(batches []record.Verified, duties []kernel.Duty, closings []kernel.Closing) []kernel.Duty {
 	l.note(batches) // It may have been seen before the hall had told of some of the seats.
 	l.noteIgnored(batches)
 	duties = slices.Clone(duties)
 	for i := range duties {
 		switch duty, s := &duties[i], l.seats[duties[i].Hearing]; {
-		case s == nil && duty.Closing != nil:
-			l.add(duty)
+		case s == nil && duty.Kind == kernel.Sit:
+			l.seats[duty.Hearing] = &seat{matter: duty.Matter}
+			*l.count(duty.Hearing)++
 		case s == nil || duty.Kind == kernel.Sit:
 		case duty.Kind == kernel.Reveal && s.reveal == sent && bytes.Equal(duty.Hidden, s.hidden):
 			duty.Kind = kernel.Release
@@ -82,6 +83,11 @@ func (l *Lookout) Follow(batches []record.Verified, duties []kernel.Duty) []kern
 		default:
 			delete(l.seats, duty.Hearing)
 			*l.count(duty.Hearing)--
+		}
+	}
+	for _, closing := range closings {
+		if s := l.seats[closing.Hearing]; s != nil {
+			s.expect(closing)
 		}
 	}
 	return duties
@@ -92,13 +98,6 @@ func (l *Lookout) Forget() { *l = *New(l.self) }
 
 func (l *Lookout) count(hearing record.HearingID) *uint32 {
 	return &l.sieve[hearing%record.HearingID(len(l.sieve))]
-}
-
-func (l *Lookout) add(call *kernel.Duty) {
-	s := &seat{matter: call.Matter, closing: *call.Closing}
-	s.closing.Stages = slices.Clone(s.closing.Stages)
-	l.seats[call.Hearing] = s
-	*l.count(call.Hearing)++
 }
 
 // note takes a block's commitments, and returns the seats whose hearings have any. The list is good until the next call.
@@ -150,10 +149,22 @@ func (l *Lookout) noteIgnored(batches []record.Verified) {
 	}
 }
 
+// expect takes a forecast in place of the last. The lookout may already have read more of the log than the hall that made it.
+func (s *seat) expect(closing kernel.Closing) {
+	closing.Stages = slices.Clone(closing.Stages)
+	for i := range min(len(s.closing.Stages), len(closing.Stages)) {
+		closing.Stages[i] = max(closing.Stages[i], s.closing.Stages[i])
+	}
+	s.closing = closing
+}
+
 // isCovered reports whether the commitments on the log are enough for some rung.
 func (s *seat) isCovered() bool {
-	seats, committed := 0, 0
-	for _, rung := range s.closing.Rungs {
+	rungs, seats, committed := s.closing.Rungs, 0, 0
+	if s.closing.Later != nil && slices.Max(s.closing.Stages) >= kernel.Closed {
+		rungs = s.closing.Later
+	}
+	for _, rung := range rungs {
 		for ; seats < rung.Seats; seats++ {
 			if s.closing.Stages[seats] >= kernel.Committed {
 				committed++
@@ -173,7 +184,7 @@ func (s *seat) close(self record.Validator) (duty kernel.Duty, isOwed bool) {
 		if stage != kernel.Committed {
 			continue
 		}
-		if c.Seats[i] == self {
+		if c.Seats[i] == self && s.hidden != nil {
 			duty = kernel.Duty{Kind: kernel.Reveal, To: self, Matter: s.matter, Hidden: s.hidden, Commitment: record.Commit{Hidden: s.hidden}.Commitment()}
 			duty.Explain, duty.TextOnly = max(c.Passages, c.Texts) > 0, c.Passages <= 0 && c.Texts > 0
 			isOwed, s.reveal = true, sent

@@ -15,10 +15,11 @@ var matter = &kernel.Matter{Hearing: hearing}
 // called returns the lookout of one of validators 0 to 7, which have those seats. Five of five will do, or seven of eight.
 func called(self record.Validator) *Lookout {
 	l := New(self)
-	l.Follow(nil, []kernel.Duty{{Kind: kernel.Sit, To: self, Matter: matter, Closing: &kernel.Closing{
-		Rungs: ballot.Ladder{{Seats: 5, Bar: 5}, {Seats: 8, Bar: 7}}, Passages: 1, Texts: 2,
+	l.Follow(nil, []kernel.Duty{{Kind: kernel.Sit, To: self, Matter: matter}}, []kernel.Closing{{
+		Hearing: hearing,
+		Rungs:   ballot.Ladder{{Seats: 5, Bar: 5}, {Seats: 8, Bar: 7}}, Passages: 1, Texts: 2,
 		Seats: []record.Validator{0, 1, 2, 3, 4, 5, 6, 7}, Stages: make([]kernel.Stage, 8),
-	}}})
+	}})
 	return l
 }
 
@@ -39,7 +40,7 @@ func commits(from ...record.Validator) (block []record.Verified) {
 
 // closed returns what the judge is told when the hall closes a validator's commitment.
 func closed(l *Lookout, commit record.Commit) kernel.DutyKind {
-	return l.Follow(nil, []kernel.Duty{{Kind: kernel.Reveal, Matter: matter, Hidden: commit.Hidden}})[0].Kind
+	return l.Follow(nil, []kernel.Duty{{Kind: kernel.Reveal, Matter: matter, Hidden: commit.Hidden}}, nil)[0].Kind
 }
 
 func TestASeatRevealsOnlyOnceARungIsCovered(t *testing.T) {
@@ -66,7 +67,7 @@ func TestASeatRevealsOnlyOnceARungIsCovered(t *testing.T) {
 
 func TestCommitmentsAddUpOverBlocksAndASeatRevealsOnce(t *testing.T) {
 	l := called(6)
-	l.Follow(commits(0, 1), nil) // The lookout read this block before it knew of the seat.
+	l.Follow(commits(0, 1), nil, nil) // The lookout read this block before it knew of the seat.
 	if got := l.See(commits(2, 3, 4)); got != nil {
 		t.Fatalf("it revealed before it had committed: %+v", got)
 	}
@@ -75,6 +76,28 @@ func TestCommitmentsAddUpOverBlocksAndASeatRevealsOnce(t *testing.T) {
 	}
 	if got := l.See(commits(5, 6, 7)); got != nil {
 		t.Errorf("it revealed again: %+v", got)
+	}
+}
+
+func TestASeatCountsThoseThatWereCalledAfterIt(t *testing.T) {
+	l := called(0)
+	l.See(commits(0, 1, 2, 5, 6, 7)) // The hall has yet to apply this when it calls three more.
+	l.Follow(nil, nil, []kernel.Closing{{
+		Hearing: hearing, Rungs: ballot.Ladder{{Seats: 11, Bar: 9}}, Seats: []record.Validator{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10}, Stages: make([]kernel.Stage, 11),
+	}})
+	if eight, nine := l.See(commits(8, 9)), l.See(commits(10)); len(eight) != 0 || len(nine) != 1 {
+		t.Errorf("it revealed %d times on eight commitments of eleven, and %d on nine", len(eight), len(nine))
+	}
+}
+
+func TestSeatsThatAHintCalledWaitForTheSureBarOnceTheFirstAreClosed(t *testing.T) {
+	l := called(5)
+	forecast := l.seats[hearing].closing
+	forecast.Later = ballot.Ladder{{Seats: 8, Bar: 8}}
+	l.Follow(nil, nil, []kernel.Closing{forecast})
+	l.See(commits(0, 1, 2, 3, 4))
+	if seven, eight := l.See(commits(5, 6)), l.See(commits(7)); len(seven) != 0 || len(eight) != 1 {
+		t.Errorf("it revealed %d times on seven commitments, and %d on eight", len(seven), len(eight))
 	}
 }
 
@@ -97,9 +120,9 @@ func TestTheHallsDutyIsDoneUnlessTheRevealIsOnItsWay(t *testing.T) {
 	}
 	for name, mishap := range map[string]func(*Lookout){
 		"it came before the closing": func(l *Lookout) {
-			l.Follow(batch(0, record.Records{Reveals: []record.Reveal{{Hearing: hearing}}}), nil)
+			l.Follow(batch(0, record.Records{Reveals: []record.Reveal{{Hearing: hearing}}}), nil, nil)
 		},
-		"the hearing was parked": func(l *Lookout) { l.Follow(nil, []kernel.Duty{{Kind: kernel.Release, Matter: matter}}) },
+		"the hearing was parked": func(l *Lookout) { l.Follow(nil, []kernel.Duty{{Kind: kernel.Release, Matter: matter}}, nil) },
 		"the node fell behind":   (*Lookout).Forget,
 	} {
 		l := revealed()
