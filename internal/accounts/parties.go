@@ -27,6 +27,9 @@ func (b *Books) noteReaders(c *Contract) {
 	if len(c.Askers)+len(c.Appellants) <= mostNoted {
 		readers = slices.Concat(c.Askers, c.Appellants)
 	}
+	if c.Adjuster != "" {
+		readers = append(readers, c.Adjuster)
+	}
 	for _, reader := range readers {
 		if reader != c.Owner {
 			b.host.Shelf.Put(sharingSection.key(reader, c.Owner), present)

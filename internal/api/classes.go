@@ -165,7 +165,7 @@ func (l *listing) match(c class) sums.Match {
 	match := min(l.picks(c), l.visible(c.owner, c.asker, c.template))
 	if l.contract != "" {
 		return min(match, someIf(matches(l.contractsOwner, c.owner)))
-	} else if l.Key != "" || l.ToRetry {
+	} else if l.Key != "" || l.ToRetry || l.ToRule {
 		return min(match, sums.Some)
 	}
 	return match
