@@ -106,8 +106,7 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 	// CometBFT lets a block name any validator as its proposer, and readers count distinct proposers to outlast censors.
 	fresh := bytes.Equal(req.ProposerAddress, a.proposer()) && timely && a.gossip.meetsDemands(position{req.Height, a.round()}, req.Txs)
 	if stamped && withinLimits(req.Txs[1:], numbers) && (fresh || a.hadPolka(req.Hash)) && a.allowsChanges(req.Height, req.Txs) {
-		block := &promising{at: position{req.Height, a.round()}, hash: req.Hash, txs: req.Txs}
-		a.courier.promising.Store(block)
+		a.courier.promising.Store(&promising{at: position{req.Height, a.round()}, txs: req.Txs})
 		a.gossip.beginDraft(req.Height, req.Txs)
 		if a.round() == 0 {
 			a.notebook.opening = req.Height
@@ -115,7 +114,6 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 		if a.cfg.Proposed != nil {
 			a.cfg.Proposed(a.chain.block(req.Height, req.Time, req.ProposerAddress, req.Txs))
 		}
-		a.gossip.onShown(block)
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil

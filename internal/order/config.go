@@ -97,10 +97,6 @@ type Config struct {
 	// probably be next. Consensus waits for it.
 	Proposed func(Block)
 
-	// Backed, if set, hears that over two thirds have prevoted for the block that Proposed last saw. Only a round that fails at its last step then
-	// lets another take its place. It comes once in a round, and before LastCall unless that block came late. Gossip waits for it, and it may not call the log.
-	Backed func(height uint64)
-
 	// CheckSeal, if set, takes what a peer has passed on from [Comet.Flood], or says why that is false. It must answer alike on every node.
 	CheckSeal func(height uint64, seal []byte) error
 	// Lasts, if set, hears that over two thirds have voted for the block after a height. So they have that

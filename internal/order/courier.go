@@ -54,9 +54,8 @@ type courier struct {
 
 // promising are the transactions of the last proposal that this node has accepted.
 type promising struct {
-	at   position
-	hash []byte
-	txs  [][]byte
+	at  position
+	txs [][]byte
 
 	hashing sync.Once
 	hashes  map[uint64]bool // of those, once anybody has asked

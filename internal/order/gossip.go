@@ -40,8 +40,7 @@ type gossip struct {
 	// Consensus takes mu while holding its own lock, so never call it under mu.
 	mu             sync.Mutex
 	at             position
-	called         position   // the last round that has had its last call
-	shown          *promising // the block that the reader last saw, until it has heard that that is backed
+	called         position // the last round that has had its last call
 	open, previous *shelf
 	streams        streams
 	peers          []*peer
@@ -60,7 +59,6 @@ type shelf struct {
 	shown   map[majority]bool
 	voted   map[voterSlot]bool
 	turnout map[slot]int // how many have
-	backers map[candidate]int
 
 	telling
 	spreads [stripedRounds]spread
@@ -101,7 +99,7 @@ func newGossip(c *Comet, at position) *gossip {
 func newShelf(height int64) *shelf {
 	return &shelf{
 		height: height, seen: map[itemID]*item{}, blocks: map[int32]*proposed{}, fresh: map[mesh.Key]int{},
-		shown: map[majority]bool{}, voted: map[voterSlot]bool{}, turnout: map[slot]int{}, backers: map[candidate]int{}, demands: newDemands(),
+		shown: map[majority]bool{}, voted: map[voterSlot]bool{}, turnout: map[slot]int{}, demands: newDemands(),
 		telling: newTelling(),
 	}
 }
@@ -240,7 +238,6 @@ func (g *gossip) shelveVote(v *types.Vote, packed *packedVote) *item {
 		g.open.voted[place] = true
 		g.open.turnout[place.slot]++
 		g.count(*packed)
-		g.notePrevote(v)
 	}
 	if g.open.turnout[slot{g.at.height, g.at.round, cmtproto.PrevoteType}] >= g.chain.at(g.at.height).supermajority() {
 		g.callLast()

@@ -21,7 +21,7 @@
 //	blocks in stripes  stripes.go
 //	blocks sent ahead  stream.go draft.go outline.go early.go
 //	waiting, or not    gather.go overdue.go blocked.go
-//	beside the log     beside.go backed.go
+//	beside the log     beside.go
 //	keeping blocks     disk.go bulk.go fuse.go blocks.go anchor.go
 //	changing members   change.go chain.go handover.go company.go inquiry.go
 package order

@@ -240,6 +240,42 @@ func TestARevealAheadOfTheHallWaitsForTheResponseUnlessTheHallStalls(t *testing.
 	})
 }
 
+func TestRevealsAheadOfTheHallLeaveAtOnceIfTheyCanCatchTheNextBlock(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		d.Say(share(d.height))
+		d.block(d.sent(linger, 1)...) // It is prompt.
+		d.Say(share(d.height))
+		d.sent(linger, 1)
+		reveal := func(hearing record.HearingID) { d.Say(record.Records{Reveals: []record.Reveal{{Hearing: hearing}}}) }
+
+		d.TooLate()
+		d.LastCall()
+		reveal(1)
+		reveal(2)
+		d.sent(linger, 1)
+		reveal(3)
+		d.sent(2*linger, 0)
+
+		d.TooLate()
+		for hearing := range record.HearingID(50) {
+			d.Say(commit(hearing))
+		}
+		d.LastCall()
+		d.sent(2*linger, 0)
+		reveal(4)
+		if batch := d.sent(linger, 1)[0].Batch; len(batch.Commits) != 50 || len(batch.Reveals) != 2 {
+			t.Errorf("the batch has %d commitments and %d reveals", len(batch.Commits), len(batch.Reveals))
+		}
+
+		d.TooLate()
+		d.LastCall()
+		d.Flush()
+		reveal(5)
+		d.sent(2*linger, 0)
+	})
+}
+
 func TestOneBatchAnswersEachBlock(t *testing.T) {
 	run(t, func(d *rig) {
 		d.greet()
