@@ -16,6 +16,9 @@ type folder struct {
 	others  map[uint64]*Question
 
 	room docket
+
+	onShelf    *docket // a copy of its docket there, or nil if it has none,
+	knowsShelf bool    // if that was read ahead
 }
 
 // peekFolder returns a contract's folder, or else an empty one that is good only for looking.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/shelving"
 )
@@ -15,7 +16,7 @@ import (
 const (
 	questionTable = "qq" // address → question
 	idTable       = "ki" // id → what comes before that in its address
-	placeTable    = "kp" // contract, position, and the address if that is 0 → address
+	placeTable    = "kp" // contract, position, and the address if that is 0 → [placed]
 	heldKeyTable  = "kk" // a hash of the idempotency key of a holder's question, its id → nothing
 	docketTable   = "kd" // contract → docket
 	timerTable    = "kt" // due, contract → nothing
@@ -34,7 +35,7 @@ const (
 
 // address puts the newest questions first. It has the height of asking, the tag of the class, and the id.
 func (s Stub) address() []byte {
-	return append(append(binary.BigEndian.AppendUint64(make([]byte, 0, addressBytes), ^s.Asked), s.class[:]...), s.ID[:]...)
+	return append(append(binary.BigEndian.AppendUint64(make([]byte, 0, addressBytes+binary.MaxVarintLen64), ^s.Asked), s.class[:]...), s.ID[:]...)
 }
 
 const (
@@ -78,10 +79,33 @@ func (k *View) peekAt(f *folder, position uint64) *Question {
 	if q := f.at(position); q != nil || k.is.Census.Shelved == 0 {
 		return q
 	}
-	if address := k.host.Shelf.Get(Stub{Position: position}.placeKey(f.contract)); address != nil {
+	if address := k.placedAt(f.contract, position).address; address != nil {
 		return k.read(address)
 	}
 	return nil
+}
+
+// A placed is what the table of places has of a question. It is zero if the shelf has none at that place.
+type placed struct {
+	address []byte
+	until   certificate.Clock // when its last window ends, or 0 unless it is accepted and not under appeal
+}
+
+func (q *Question) appendPlaced(address []byte) []byte {
+	r := &q.is.Record
+	if r.Status != certificate.Accepted || r.Disputed() {
+		return address
+	}
+	return binary.AppendUvarint(address, uint64(r.LatestWindow().Clock+r.Limits.Window))
+}
+
+func (k *View) placedAt(contract string, position uint64) placed {
+	row := k.host.Shelf.Get(Stub{Position: position}.placeKey(contract))
+	if row == nil {
+		return placed{}
+	}
+	until, _ := binary.Uvarint(row[addressBytes:])
+	return placed{row[:addressBytes], certificate.Clock(until)}
 }
 
 func (k *View) read(address []byte) *Question {
@@ -94,6 +118,7 @@ func (k *Kernel) load(q *Question) {
 	if q.inMemory {
 		return
 	}
+	k.forgetPlace(q)
 	stub := k.countOnShelf(q, -1)
 	k.host.Shelf.Delete(questionKey(stub.address()))
 	k.host.Shelf.Delete(idKey(r.ID))
@@ -102,7 +127,10 @@ func (k *Kernel) load(q *Question) {
 		k.host.Shelf.Delete(append(heldKeyPrefix(r.Submission.Key), r.ID[:]...))
 	}
 	k.host.Books.Load(r, q.is.Size)
-	k.remember(q)
+	if q.asked == nil { // It was not read ahead.
+		q.asked = k.host.Books.Case(r)
+	}
+	k.lodge(q)
 }
 
 func (k *Kernel) remember(q *Question) {
@@ -126,7 +154,7 @@ func (k *Kernel) shelveQuestion(q *Question) {
 	address := stub.address()
 	k.host.Shelf.Put(questionKey(address), record.Encode(&q.is))
 	k.host.Shelf.Put(idKey(r.ID), address[:idAt])
-	k.host.Shelf.Put(stub.placeKey(r.Contract), address)
+	k.host.Shelf.Put(stub.placeKey(r.Contract), q.appendPlaced(address))
 	if record.IsHolder(r.Submission.App) {
 		k.host.Shelf.Put(append(heldKeyPrefix(r.Submission.Key), r.ID[:]...), []byte{1})
 	}

@@ -47,7 +47,7 @@ func (k *View) ShelvedOn(contract string, from Stub) iter.Seq[Stub] {
 		start = from.placeKey(contract)[len(prefix):]
 	}
 	return shelving.List(k.host.Shelf, prefix, start, func(position, address []byte) Stub {
-		return Stub{record.QuestionID(address[idAt:]), ^binary.BigEndian.Uint64(address), binary.BigEndian.Uint64(position), classTag(address[8:])}
+		return Stub{record.QuestionID(address[idAt:addressBytes]), ^binary.BigEndian.Uint64(address), binary.BigEndian.Uint64(position), classTag(address[8:])}
 	})
 }
 

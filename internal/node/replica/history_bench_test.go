@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/ed25519"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -130,6 +131,7 @@ func (h *history) blockOfAsks() *Block {
 	block.Batches = append(block.Batches, record.Verified{Batch: &record.Batch{From: 1, Height: block.Height - 1, Records: record.Records{Requests: asks}}})
 	block.Entries = append(block.Entries, (&record.Batch{From: 1}).Sign(h.network, h.keys[1])) // for a checkpoint
 	for i := range asks {
+		asks[i].Signature = make([]byte, ed25519.SignatureSize)
 		asks[i].Checked = &precheck{key: [32]byte(h.genesis.Validators[0].Key), signed: true}
 	}
 	return block

@@ -61,15 +61,26 @@ func (r *Replica) Rehearse(block *Block) {
 	if block.Votes != nil {
 		parts.Go(func() { r.hall.Rehearse(block.Votes, onEveryCore) })
 	}
+	var keepShelf func()
+	parts.Go(func() { keepShelf = r.hall.ReadShelf(block.Block, onManyGoroutines) })
 	isSuspect := func(batch record.Verified) bool {
 		return len(batch.Requests) == 0 || block.Height <= r.wary[batch.From].Load()
 	}
 	r.hall.Books().ReadAhead(slices.DeleteFunc(slices.Clone(taken), isSuspect))
 	parts.Wait()
+	keepShelf()
 }
 
 // onEveryCore does some jobs. Each core takes the next when it is free, since some may have other work.
-func onEveryCore(jobs int, do func(job int)) {
+func onEveryCore(jobs int, do func(job int)) { onGoroutines(runtime.GOMAXPROCS(0), jobs, do) }
+
+// onManyGoroutines is for jobs that may wait for the disk, which serves many reads at once.
+func onManyGoroutines(jobs int, do func(job int)) {
+	const most, jobsEach = 32, 16
+	onGoroutines(min(most, 1+jobs/jobsEach), jobs, do)
+}
+
+func onGoroutines(goroutines, jobs int, do func(job int)) {
 	var taken atomic.Int64
 	work := func() {
 		for job := int(taken.Add(1)); job <= jobs; job = int(taken.Add(1)) {
@@ -77,7 +88,7 @@ func onEveryCore(jobs int, do func(job int)) {
 		}
 	}
 	var others sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), jobs) - 1 {
+	for range min(goroutines, jobs) - 1 {
 		others.Go(work)
 	}
 	work()
