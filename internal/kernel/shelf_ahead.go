@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/shelving"
 )
 
@@ -15,8 +16,11 @@ import (
 
 // A DueShelf is what the next block will probably read from the shelf.
 type DueShelf struct {
-	due   []dueDocket
-	asked []askedDocket
+	clock      certificate.Clock
+	contracts  []string // whose timers are due by then
+	due        []dueDocket
+	byContract map[string]*dueDocket
+	asked      []askedDocket
 }
 
 // A dueDocket is one whose timer is due, with the positions from its head up to the first that must wait on.
@@ -38,13 +42,16 @@ type askedDocket struct {
 	docket *docket
 }
 
+// A CaseOf is [Books.TryCase], for several goroutines at once.
+type CaseOf func(*certificate.Question) (*contract.Case, error)
+
 // ReadDue reads for the next block, given its clock. It changes nothing, and may run beside whatever else only reads.
-func (k *Kernel) ReadDue(clock certificate.Clock, workers Workers) *DueShelf {
+func (k *Kernel) ReadDue(clock certificate.Clock, caseOf CaseOf, workers Workers) *DueShelf {
 	if k.is.ShelvedDockets == 0 {
 		return nil
 	}
-	read := new(DueShelf)
-	for _, contract := range k.dueOnShelf(clock) {
+	read := &DueShelf{clock: clock, contracts: k.dueOnShelf(clock)}
+	for _, contract := range read.contracts {
 		read.due = append(read.due, dueDocket{contract: contract})
 	}
 	for _, id := range k.is.Undated {
@@ -52,11 +59,14 @@ func (k *Kernel) ReadDue(clock certificate.Clock, workers Workers) *DueShelf {
 			read.asked = append(read.asked, askedDocket{folder: q.folder})
 		}
 	}
-	// One busy contract may have most of what is due, and the share of each is fixed, so that none waits for another.
+	read.byContract = make(map[string]*dueDocket, len(read.due))
+	for i := range read.due {
+		read.byContract[read.due[i].contract] = &read.due[i]
+	}
 	most := max(mostTakenUp/max(len(read.due), 1), leastReadAhead)
 	workers(len(read.due)+len(read.asked), func(job int) {
 		if job < len(read.due) {
-			k.readDocket(&read.due[job], clock, most)
+			k.readDocket(&read.due[job], clock, caseOf, most)
 			return
 		}
 		asked := &read.asked[job-len(read.due)]
@@ -68,7 +78,7 @@ func (k *Kernel) ReadDue(clock certificate.Clock, workers Workers) *DueShelf {
 // leastReadAhead is how many of one docket's questions may be read ahead, however many dockets are due.
 const leastReadAhead = 256
 
-func (k *Kernel) readDocket(d *dueDocket, clock certificate.Clock, most int) {
+func (k *Kernel) readDocket(d *dueDocket, clock certificate.Clock, caseOf CaseOf, most int) {
 	d.docket = shelving.Decode[docket](k.host.Shelf.Get(docketKey(d.contract)))
 	for position := d.docket.Head; position <= d.docket.Last && len(d.places) < most; position++ {
 		place := duePlace{position: position, placed: k.placedAt(d.contract, position)}
@@ -83,17 +93,11 @@ func (k *Kernel) readDocket(d *dueDocket, clock certificate.Clock, most int) {
 			return
 		}
 		q := place.question
-		q.asked = k.host.Books.Case(&q.is.Record)
-		q.found = q.ruled(q.is.Record.Outcome()).Answer
+		if asked, err := caseOf(&q.is.Record); err == nil { // Otherwise the block will meet the same error.
+			q.asked = asked
+			q.found = q.ruled(q.is.Record.Outcome()).Answer
+		}
 	}
-}
-
-// Contracts returns those whose dockets are due.
-func (read *DueShelf) Contracts() (ids []string) {
-	for i := 0; read != nil && i < len(read.due); i++ {
-		ids = append(ids, read.due[i].contract)
-	}
-	return ids
 }
 
 // Expect takes what [Kernel.ReadDue] has read since the last block. Only the View may be in use meanwhile.
@@ -101,13 +105,18 @@ func (k *Kernel) Expect(read *DueShelf) {
 	if read == nil {
 		return
 	}
-	k.readAhead = make(map[string]*dueDocket, len(read.due))
-	for i := range read.due {
-		k.readAhead[read.due[i].contract] = &read.due[i]
-	}
+	k.readAhead = *read
 	for _, asked := range read.asked {
 		asked.folder.onShelf, asked.folder.knowsShelf = asked.docket, true
 	}
+}
+
+// dueNow is [View.dueOnShelf] as the block ends. What was read ahead may have more, but those have been loaded meanwhile.
+func (k *Kernel) dueNow() []string {
+	if read := &k.readAhead; read.clock == k.is.Now.Clock && len(read.contracts) < mostTakenUp {
+		return read.contracts
+	}
+	return k.dueOnShelf(k.is.Now.Clock)
 }
 
 // peekDocket is the View's, but may spare the disk.
@@ -116,7 +125,7 @@ func (k *Kernel) peekDocket(f *folder) *docket {
 		return f.docket
 	} else if f.knowsShelf {
 		return f.onShelf
-	} else if d := k.readAhead[f.contract]; d != nil && d.docket != nil {
+	} else if d := k.readAhead.byContract[f.contract]; d != nil && d.docket != nil {
 		return d.docket
 	}
 	return k.View.peekDocket(f)
@@ -125,14 +134,14 @@ func (k *Kernel) peekDocket(f *folder) *docket {
 // forgetDocket must hear of each docket that is loaded or shelved.
 func (k *Kernel) forgetDocket(f *folder) {
 	f.onShelf, f.knowsShelf = nil, false
-	if d := k.readAhead[f.contract]; d != nil {
+	if d := k.readAhead.byContract[f.contract]; d != nil {
 		d.docket = nil
 	}
 }
 
 // placeAhead returns what was read of a position, or nil.
 func (k *Kernel) placeAhead(contract string, position uint64) *duePlace {
-	d := k.readAhead[contract]
+	d := k.readAhead.byContract[contract]
 	if d == nil {
 		return nil
 	}

@@ -94,8 +94,10 @@ func (k *Kernel) loadDue() {
 	if k.is.ShelvedDockets == 0 {
 		return
 	}
-	for _, contract := range k.dueOnShelf(k.is.Now.Clock) {
-		k.loadDocket(k.openFolder(contract))
+	for _, contract := range k.dueNow() {
+		if d := k.readAhead.byContract[contract]; d == nil || d.docket != nil {
+			k.loadDocket(k.openFolder(contract))
+		}
 	}
 }
 
