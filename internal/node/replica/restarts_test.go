@@ -265,6 +265,7 @@ func followAndRestart(t *testing.T, seed uint64) {
 			len(effects.Duties) != len(want.Duties) || len(effects.Notices) != len(want.Notices) || plain.Census() != s.hall.Census() {
 			t.Fatalf("at height %d, a hall whose shelf is in memory went another way", height)
 		}
+		checkSums(t, s.hall)
 		c := plain.Census()
 		most = kernel.Census{Disputed: max(most.Disputed, c.Disputed), Checks: max(most.Checks, c.Checks), Shelved: max(most.Shelved, c.Shelved), Parked: max(most.Parked, c.Parked)}
 

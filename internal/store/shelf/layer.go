@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -80,21 +81,48 @@ func (s *Shelf) Cut(height uint64) *Layer {
 	return l
 }
 
+// A shelf that is too large for the system's cache has many reads under way while it is summed: one for each so many bytes.
+const bytesForASummer, mostSummers = 512 << 20, 16
+
 // sumUp takes out of the sum each row that a layer replaces, and puts in its own.
 func (s *Shelf) sumUp(l *Layer, below []*Layer) error {
+	return s.sumUpBy(int(min(1+l.mark.Bytes/bytesForASummer, mostSummers)), l, below)
+}
+
+// sumUpBy deals out short runs of rows, since the slow ones lie together.
+func (s *Shelf) sumUpBy(summers int, l *Layer, below []*Layer) error {
+	const runRows = 1024
+	changes, errs := make([]mark, summers), make([]error, summers)
+	var all sync.WaitGroup
+	for i := range summers {
+		all.Go(func() {
+			for from := i * runRows; from < len(l.sorted) && errs[i] == nil; from += summers * runRows {
+				errs[i] = s.sumRun(&changes[i], l, l.sorted[from:min(from+runRows, len(l.sorted))], below)
+			}
+		})
+	}
+	all.Wait()
+	for i := range changes {
+		l.mark.Bytes += changes[i].Bytes
+		l.mark.Sum.Join(&changes[i].Sum)
+	}
+	return cmp.Or(errs...)
+}
+
+func (s *Shelf) sumRun(change *mark, l *Layer, run []entry, below []*Layer) error {
 	it, err := s.iterate(s.db, firstKey, nil)
 	if err != nil {
 		return err
 	}
-	for i := 0; i < len(l.sorted) && err == nil; i++ {
-		r := l.rows[l.sorted[i].place]
+	for i := 0; i < len(run) && err == nil; i++ {
+		r := l.rows[run[i].place]
 		old, changed := find(below, r.key)
 		if !changed && s.mayHave(r.key) {
 			old, err = seek(it, r.key)
 		}
 		if !bytes.Equal(old, r.value) {
-			l.mark.remove(row{r.key, old})
-			l.mark.add(r)
+			change.remove(row{r.key, old})
+			change.add(r)
 		}
 	}
 	return cmp.Or(err, it.Close())
