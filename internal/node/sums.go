@@ -13,7 +13,10 @@ import (
 func (n *node) keepSums(ctx context.Context) error {
 	const catchUpEvery, checkEvery = time.Second, time.Minute
 	for checked := time.Now(); ctx.Err() == nil; sleep(ctx, catchUpEvery) {
-		if n.store.ForClients().CatchUpSums(ctx) != nil || time.Since(checked) < checkEvery {
+		if n.replica.EndedCount() > n.store.Sums().Through {
+			_ = n.store.ForClients().CatchUpSums(restingHalfTheTime(ctx))
+		}
+		if time.Since(checked) < checkEvery {
 			continue
 		}
 		checked = time.Now()
@@ -22,4 +25,13 @@ func (n *node) keepSums(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
+}
+
+func restingHalfTheTime(ctx context.Context) func() error {
+	began := time.Now()
+	return func() error {
+		sleep(ctx, min(time.Since(began), time.Second))
+		began = time.Now()
+		return ctx.Err()
+	}
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -72,10 +71,10 @@ func (s *Store) addToSums(after uint64, count int, facts func(int) *sums.Facts) 
 }
 
 // CatchUpSums reads into the index the results that it lacks. That is how an upgraded or an empty disk gets one.
-// If some are not to be had just now, it returns an error, and may be called again.
-func (s *Store) CatchUpSums(ctx context.Context) error {
+// It calls rest now and then, and stops at its error. If some results are not to be had just now, it fails, and may be called again.
+func (s *Store) CatchUpSums(rest func() error) error {
 	const atOnce = 1024
-	for ctx.Err() == nil {
+	for {
 		after := s.Sums().Through
 		facts, err := s.factsAfter(after, func(read int, _ uint64) bool { return read < atOnce })
 		if err != nil || len(facts) == 0 {
@@ -84,8 +83,10 @@ func (s *Store) CatchUpSums(ctx context.Context) error {
 		if err := s.addToSums(after, len(facts), func(i int) *sums.Facts { return &facts[i] }); err != nil {
 			return err
 		}
+		if err := rest(); err != nil {
+			return err
+		}
 	}
-	return ctx.Err()
 }
 
 // factsAfter reads results for as long as wants does. Each one's statement shows that none before it has been left out.

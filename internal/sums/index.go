@@ -101,13 +101,6 @@ func keyPrefix(key string) []byte {
 	return binary.BigEndian.AppendUint32([]byte{Table, keyRow}, crc32.ChecksumIEEE([]byte(key)))
 }
 
-// Through returns the last seq that it has.
-func (x *Index) Through() uint64 {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	return x.through
-}
-
 // Add takes so many results, in the order of ending, of which the first is the next after a seq. It passes over those that it
 // has. It takes none if it lacks that seq, since it is then behind. After an error the index must not be used.
 func (x *Index) Add(after uint64, count int, facts func(i int) *Facts) error {

@@ -158,7 +158,7 @@ func TestAHoldersKeyIsFound(t *testing.T) {
 func TestAnIndexThatIsBehindTakesNothing(t *testing.T) {
 	h := newHistory(t, 100)
 	h.must(h.index.Add(101, 1, func(int) *sums.Facts { return new(sums.FactsOf(102, new(record.Result))) }))
-	if through := h.index.Through(); through != 100 {
+	if through := h.index.View().Through; through != 100 {
 		t.Errorf("it has passed over a result, to %d", through)
 	}
 }
