@@ -63,7 +63,7 @@ var mayKnow = map[string]string{
 	"api":            "sums record accounts contract ballot certificate kernel spending hall seal epoch client strictjson turns upgrade/legacy",
 	"register":       "record accounts certificate kernel hall seal api/view",
 	"founding":       "record ballot hall seal epoch order node/home strictjson",
-	"node":           "sums record accounts contract ballot certificate kernel steering hall seal epoch client judge web model config durable order store api register strictjson upgrade/stream prefetch",
+	"node":           "sums record accounts contract ballot certificate kernel steering hall seal epoch client judge web model config durable order store api register strictjson upgrade/stream prefetch spending",
 	"rules/payout":   "rules/ledger",
 	"rules/ledger":   "",
 	"rules/globe":    "",
@@ -77,7 +77,7 @@ var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios", "pro
 
 // Pure packages give the same output for the same input, on every node and in
 // the simulator.
-var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/legacy", "rules/payout", "rules/ledger", "rules/globe", "rules/ruling", "evidence", "prefetch", "signatures", "signatures/lanes", "sha"}
+var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "judge/lookout", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/legacy", "rules/payout", "rules/ledger", "rules/globe", "rules/ruling", "evidence", "prefetch", "signatures", "signatures/lanes", "sha"}
 
 func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
 	eachFile(t, func(pkg, name string, file *ast.File) {
