@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"testing"
 	"time"
 
@@ -34,14 +33,15 @@ func TestAClosedLoopMakesBlocksGrowWithWhatTheirBytesCost(t *testing.T) {
 	}
 }
 
+// Thin traffic packs less well, so it is somewhat the dearer.
 func TestThinTrafficCostsTheLogWhatThePeaksWould(t *testing.T) {
 	t.Parallel()
 	step := func(rate float64, changes string) float64 {
 		s := must(parse(string(scenarios.Source("peak"))).With(scenario.Overrides{Validators: 16, Rate: rate}))
 		s.Duration, s.Stories = 20*time.Second, nil
-		return *play(t, s, Options{LogDelay: LoopDelay, Loop: must(ParseLoop("rules4," + changes))}).StepSeconds
+		return *play(t, s, Options{LogDelay: LoopDelay, Loop: must(ParseLoop(changes))}).StepSeconds
 	}
-	if whole, quarter, thin := step(80, "real"), step(20, "real"), step(20, "thin=4"); math.Abs(thin-whole) > math.Abs(quarter-whole)/2 {
+	if whole, quarter, thin := step(80, "real"), step(20, "real"), step(20, "thin=4"); thin < whole*9/10 || thin > whole*3/2 || quarter > whole*9/10 {
 		t.Errorf("the step is %.2f s at the peak's rate, %.2f s at a quarter of it, and %.2f s if that stands for the whole", whole, quarter, thin)
 	}
 }
