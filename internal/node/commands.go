@@ -73,7 +73,7 @@ func (n *node) backUp(ctx context.Context, earlier custody.Earlier, w io.Writer)
 	if err := n.copyTo(staged); err != nil {
 		return err
 	}
-	err := custody.BackUp(ctx, n.home, staged, had, w)
+	err := custody.BackUp(ctx, n.home, staged, had, earlier.Held, w)
 	if _, damaged := errors.AsType[*durable.Damage](err); damaged {
 		replace(n.suspicions, err)
 	}

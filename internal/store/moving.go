@@ -321,7 +321,7 @@ func (s *Store) removeArchived() error {
 	defer s.pruning.Unlock()
 	files, err := s.finishSegments()
 	span, needed := s.Floor()/segment.SpanHeights, map[segment.File]bool{}
-	for _, table := range []byte{notices, levels, results, seals, votes} {
+	for _, table := range frameTables {
 		err = cmp.Or(err, s.onDisk(&pebble.IterOptions{LowerBound: []byte{table}, UpperBound: []byte{table + 1}}, func(it *pebble.Iterator) error {
 			var at segment.Address
 			for more := it.First(); more && at.File.Span <= span; more = it.Next() {

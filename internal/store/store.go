@@ -10,7 +10,8 @@
 // from the checkpoint writes the same again.
 //
 //	writing     write.go rows.go
-//	reading     results.go levels.go notices.go records.go files.go examine.go sums.go
+//	reading     results.go levels.go notices.go records.go files.go sums.go
+//	checking    examine.go checking.go
 //	letting go  expiry.go cold.go limiter.go readers.go
 //	an archive  catalog.go packing.go moving.go cursor.go adopting.go
 //	leaping     hole.go
@@ -91,6 +92,7 @@ type shared struct {
 	floor    atomic.Pointer[floor]
 	hole     atomic.Pointer[Hole]
 	readers  readers
+	panicked atomic.Bool // see [Store.Rescue]
 	fate     context.Context
 	fail     context.CancelCauseFunc
 

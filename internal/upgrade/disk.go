@@ -150,8 +150,9 @@ func move(name, from, to string) error {
 	return cmp.Or(os.Rename(filepath.Join(from, name), filepath.Join(to, name)), durable.SyncDir(to), durable.SyncDir(from))
 }
 
+// isWrittenOnce counts a segment that a running node still appends to, since a copy of its database refers to nothing later.
 func isWrittenOnce(file string) bool {
-	return slices.Contains([]string{".sst", ".blob", ".zst", ".s2", ".ids"}, filepath.Ext(file))
+	return home.IsWrittenOnce(file) || slices.Contains([]string{".zst", ".s2"}, filepath.Ext(file))
 }
 
 // roomToCopy returns what [copyTree] would take of a database's own disk.

@@ -9,7 +9,7 @@
 //	deciding it     replica.go lobby.go statements.go epoch.go jam.go closed.go
 //	keeping it      keep.go checkpoint.go
 //	readers         archive.go wait.go early.go
-//	checking it     scrub.go fork.go
+//	checking it     scrub.go scrub_heights.go examine.go fork.go
 package replica
 
 import (

@@ -209,3 +209,19 @@ func (x *Index) Backup(dir string) error {
 	x.mu.RUnlock()
 	return pebblefs.Share(x.fs, x.dir, dir, tables)
 }
+
+// ReadTables holds those of its tables that have some names to their checksums, and counts their ids.
+func (x *Index) ReadTables(names []string) (count uint64, _ error) {
+	_, tables, err := x.freeze()
+	for _, t := range tables {
+		defer t.file.Close()
+		if !slices.Contains(names, t.String()) {
+			continue
+		}
+		for next, read := t.entries(), uint64(0); read < t.count && err == nil; read++ {
+			_, err = next()
+		}
+		count += t.count
+	}
+	return count, err
+}

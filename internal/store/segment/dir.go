@@ -63,7 +63,7 @@ func (d *Dir) path(f File) string { return d.fs.PathJoin(d.dir, f.String()) }
 func (d *Dir) Files() (files []File, _ error) {
 	names, err := d.fs.List(d.dir)
 	for _, name := range names {
-		if f, ok := parseName(name); ok {
+		if f, ok := ParseName(name); ok {
 			files = append(files, f)
 		}
 	}
