@@ -51,6 +51,7 @@ const (
 type aged struct {
 	*network
 	history uint64
+	claims  uint64 // that have been asked since
 }
 
 // newAged makes the network, or starts it again if -aged-dir has it. With prepare, a benchmark can change the options first.

@@ -69,6 +69,7 @@ func (n *aged) claimUntil(ctx context.Context, rate int) (acknowledged int) {
 		})
 	}
 	asking.Wait()
+	n.claims += uint64(acknowledged)
 	return acknowledged
 }
 
@@ -121,7 +122,7 @@ func (n *aged) measureArchiving() {
 
 func (n *aged) reportDisk(v int) {
 	each := func(part string) float64 {
-		return bytesIn(filepath.Join(n.Cluster.Nodes[v].Home.StoreDir(), part)) / float64(n.status(v).Ended)
+		return bytesIn(filepath.Join(n.Cluster.Nodes[v].Home.StoreDir(), part)) / float64(n.history+n.claims)
 	}
 	n.report("validator %d has %.1f bytes a result: %.1f of ids, %.1f of keys and %.1f of segments", v, each(""), each("ids"), each("results"), each("segments"))
 }

@@ -102,12 +102,16 @@ func (w workingCopy) withOldHistory(ctx context.Context, counted func()) (*store
 	return s, nil
 }
 
-// newStore opens a store that has the history of another, and no state yet.
+// newStore opens a store that shares the history of another, on the disk and in its archive, and has no state yet.
 func (w workingCopy) newStore(from *store.Store) (*store.Store, error) {
 	if err := from.BackUpHistory(w.path(storeDir)); err != nil {
 		return nil, err
 	}
-	return store.Open(vfs.Default, w.path(storeDir))
+	s, err := store.Open(vfs.Default, w.path(storeDir))
+	if err == nil {
+		s.Archive = from.Archive
+	}
+	return s, err
 }
 
 func (w workingCopy) complete(certificate *Certificate) error {
