@@ -60,7 +60,7 @@ type listing struct {
 func (s *server) newestFirst(ctx context.Context, f Filter, contract string) (*listing, error) {
 	who, err := s.reader(ctx)
 	if err == nil {
-		who.named = f.Named
+		who.named = f.Named || f.ToRule
 		f.Owner, err = who.focus(f.Owner, contract), s.sync(ctx) // A cursor may come from a node that is further on.
 	}
 	l := &listing{Filter: f, who: who, contract: contract}
@@ -263,7 +263,7 @@ func (l *listing) addEnded(found []*listed, after place, n int) (_ []*listed, ho
 }
 
 func (l *listing) picksEnded(q *client.Question) (bool, error) {
-	if !l.passes(q) || !l.who.sees(q) {
+	if !l.passes(q) || !l.who.sees(q) || l.ToRule && !l.who.isToRule(q) {
 		return false, nil
 	} else if l.ToRetry {
 		return l.who.isToRetry(q)
