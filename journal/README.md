@@ -150,6 +150,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [batches-in-bits](batches-in-bits.md) | Pack a batch's numbers in bits, and its texts in a fixed code. A question takes a fifth fewer bytes of log, for 2 µs. |
 | [signatures-in-lanes](signatures-in-lanes.md) | Check groups of signatures in vector registers. That takes a third off with AVX2, and nearly two thirds with AVX-512 IFMA. |
 | [keeping-for-less](keeping-for-less.md) | What a question costs outside the kernel, by cause. Its CPU fell by a sixth, where the aim was a half. Entering questions in the register on demand loses. |
+| [less-garbage](less-garbage.md) | Code in huge pages saves a twentieth of a validator's CPU, and the runtime's monitor took more than any profile showed. Less garbage gained little, and a profile-guided build nothing. |
 | [node-cpu](node-cpu.md) | Check signatures in groups, and do all that can be done while a block is voted on. Huge pages gained nothing. |
 | [cost-of-a-block](cost-of-a-block.md) | The 15 cores were a fault of the benchmark. Remember awards, sites and lately asked contracts; a block under hearings still takes 1.4 cores on a busy machine. |
 | [catching-up](catching-up.md) | Replay only the hall, from a checkpoint that follows the log's bytes. About 15 s after a 20 s outage, not the 10 that we wanted. |
