@@ -98,7 +98,7 @@ func (b *Books) coverAhead(id string) contract.Cover {
 	return d.footing.cover
 }
 
-// compact leaves the collector two things to trace in a contract that has just been decoded, and not seven. Nobody else may have seen it yet.
+// compact leaves the collector two things to trace in a contract that has just been decoded, and not five. Nobody else may have seen it yet.
 func (b *Books) compact(d *decoded) {
 	first, packed := &d.History[0], ""
 	if first.terms != nil {

@@ -12,11 +12,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const hugePage = 2 << 20
+const (
+	hugePage = 2 << 20
+	// A mapping of over mostTables bytes is the heap, whose pages [prepare] has made huge.
+	mostTables = 256 << 20
+)
 
 // keepHuge has the kernel turn small pages into huge ones, until ctx ends. A node runs through megabytes of code for each block, and in
 // small pages that takes a twentieth more time. Nor can [prepare] reach the runtime's own tables, which the collector reads for
-// every pointer. And each page that the runtime gives back breaks up a huge one. journal/less-garbage.md has the gains.
+// every pointer. journal/less-garbage.md has the gains.
 func keepHuge(ctx context.Context) {
 	const every = 15 * time.Second
 	if !canCollapse() {
@@ -47,7 +51,8 @@ func collapseAll() {
 	program, _ := os.Readlink("/proc/self/exe")
 	for _, m := range mappings() {
 		isProgram := m.inode != 0 && m.path == program && m.access != "rw-p" // its code and constants
-		if !isProgram && (m.access != "rw-p" || m.inode != 0) {
+		isTables := m.inode == 0 && m.access == "rw-p" && m.to-m.from <= mostTables
+		if !isProgram && !isTables {
 			continue
 		}
 		for at := (m.from + hugePage - 1) &^ (hugePage - 1); at+hugePage <= m.to; at += hugePage {
