@@ -29,7 +29,9 @@ func keepHuge(ctx context.Context) {
 	for tick := time.Tick(every); ; {
 		select {
 		case <-tick:
-			collapseAll()
+			for _, at := range worthCollapsing() {
+				advise(at, hugePage, unix.MADV_COLLAPSE) // It changes no byte, so the memory may be in use, or gone. One that fails is tried again.
+			}
 		case <-ctx.Done():
 			return
 		}
@@ -41,11 +43,11 @@ func canCollapse() bool {
 	return advise(0, 0, unix.MADV_COLLAPSE) && !settingHas("/sys/kernel/mm/transparent_hugepage/enabled", "[never]")
 }
 
-// collapseAll changes no byte, so it may meet memory that is in use, or that has been unmapped since the list was read.
-func collapseAll() {
+// worthCollapsing returns where each huge page would begin. Some may be huge already.
+func worthCollapsing() (starts []uintptr) {
 	pagemap, err := os.Open("/proc/self/pagemap")
 	if err != nil {
-		return
+		return nil
 	}
 	defer pagemap.Close()
 	program, _ := os.Readlink("/proc/self/exe")
@@ -57,10 +59,11 @@ func collapseAll() {
 		}
 		for at := (m.from + hugePage - 1) &^ (hugePage - 1); at+hugePage <= m.to; at += hugePage {
 			if isProgram || isWellUsed(pagemap, at) {
-				advise(at, hugePage, unix.MADV_COLLAPSE)
+				starts = append(starts, at)
 			}
 		}
 	}
+	return starts
 }
 
 type mapping struct {

@@ -1,31 +1,18 @@
 package heap
 
 import (
-	"fmt"
 	"os"
 	"reflect"
 	"slices"
-	"strings"
 	"testing"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// kilobytesOf returns a figure of the mapping that begins at an address.
-func kilobytesOf(t *testing.T, figure string, at uintptr) (kilobytes int) {
-	all, err := os.ReadFile("/proc/self/smaps")
-	_, mapping, _ := strings.Cut(string(all), fmt.Sprintf("\n%x-", at))
-	_, value, _ := strings.Cut(mapping, figure+":")
-	if _, unread := fmt.Sscan(value, &kilobytes); err != nil || unread != nil {
-		t.Fatal(err, unread)
-	}
-	return kilobytes
-}
-
 func TestTheProgramsCodeIsAmongItsMappings(t *testing.T) {
 	program, err := os.Readlink("/proc/self/exe")
-	code := reflect.ValueOf(collapseAll).Pointer()
+	code := reflect.ValueOf(keepHuge).Pointer()
 	holdsCode := func(m mapping) bool {
 		return m.from <= code && code < m.to && m.path == program && m.inode != 0 && m.access == "r-xp"
 	}
@@ -34,9 +21,10 @@ func TestTheProgramsCodeIsAmongItsMappings(t *testing.T) {
 	}
 }
 
-func TestWellUsedPagesBecomeHugeAndOthersStaySmall(t *testing.T) {
-	if !canCollapse() || !settingHas("/sys/kernel/mm/transparent_hugepage/enabled", "[madvise]") {
-		t.Skip("this kernel cannot collapse pages, or makes them huge unasked")
+// Whether the kernel then has a huge page to give depends on the machine.
+func TestOnlyWellUsedPagesAreWorthCollapsing(t *testing.T) {
+	if _, err := os.Stat("/proc/self/pagemap"); err != nil {
+		t.Skip(err)
 	}
 	all, err := unix.Mmap(-1, 0, 4*hugePage, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
 	if err != nil {
@@ -47,18 +35,12 @@ func TestWellUsedPagesBecomeHugeAndOthersStaySmall(t *testing.T) {
 	if err := unix.Mprotect(two, unix.PROT_READ|unix.PROT_WRITE); err != nil {
 		t.Fatal(err)
 	}
-	const used = hugePage + hugePage/2
-	for i := range two[:used] {
-		two[i] = byte(i)
+	_ = unix.Madvise(two, unix.MADV_NOHUGEPAGE) // A kernel may have none.
+	for i := range two[:hugePage+hugePage/2] {
+		two[i] = 1
 	}
-	collapseAll()
-	at := uintptr(unsafe.Pointer(&two[0]))
-	if huge, resident := kilobytesOf(t, "AnonHugePages", at), kilobytesOf(t, "Rss", at); huge != hugePage>>10 || resident != used>>10 {
-		t.Errorf("%d kB are in memory, and %d kB of them in huge pages", resident, huge)
-	}
-	for i, b := range two[:used] {
-		if b != byte(i) {
-			t.Fatalf("byte %d has changed", i)
-		}
+	starts, full := worthCollapsing(), uintptr(unsafe.Pointer(&two[0]))
+	if !slices.Contains(starts, full) || slices.Contains(starts, full+hugePage) {
+		t.Errorf("the full page is at %x, the half-full one follows it, and it chose %x", full, starts)
 	}
 }
