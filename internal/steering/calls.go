@@ -70,7 +70,8 @@ func (s *Steering) isUrgent(v *survey, p *plan, seats int, q *kernel.Question) b
 		return false
 	}
 	hasText := v.Judged() && !p.Sure // One that starts sure has saved a call.
-	return v.Seats() > 0 || hasText || s.k.Docket(q) > 4*s.settings.BusyDocket
+	isLate := v.Seats() > 0 || q.Repeats() > 0 && s.wasClear(v.Hearing)
+	return isLate || hasText || s.k.Docket(q) > 4*s.settings.BusyDocket
 }
 
 // readsLean reports whether all the seats of a call should read no more sites than they must.
