@@ -52,6 +52,21 @@ func (b *Bars) pass(agreed, answered ballot.Set, needsSure bool) Tally {
 	return t
 }
 
+// lowestBars returns the fewest seats that could pass any answer, and one that needs a sure count.
+func (b *Bars) lowestBars() (plain, sure int) {
+	lowest := func(l ballot.Ladder) int {
+		bar := b.Called + 1
+		for _, r := range l.From(b.LeastSeats).UpTo(b.Called) {
+			bar = min(bar, r.Bar)
+		}
+		return bar
+	}
+	if sure = lowest(b.Ladders.Sure); b.Sure {
+		return sure, sure
+	}
+	return min(lowest(b.Ladders.Plain), sure), sure
+}
+
 // split reports whether both sides have more seats, on some rung, than liars and slips could give one side of a clear question.
 func (b *Bars) split(t *Tally, answered ballot.Set) bool {
 	return b.decideAt(t, b.Ladders.Split, func(r ballot.Rung) bool {
