@@ -37,7 +37,8 @@ func (s *Steering) weighEarly(h *kernel.Hearing, p *plan) bool {
 	if _, covered := o.suffice(v, &t); covered {
 		s.close(h, p)
 	}
-	s.k.Hush(h, kernel.Hush{Commits: s.hush(v, t, false).Commits, Reveals: h.Seats()})
+	hush := s.hush(v, t, false)
+	s.k.Hush(h, kernel.Hush{Commits: hush.Commits, Shortfalls: hush.Shortfalls, Reveals: h.Seats()})
 	p.Alarm = s.now.Clock + shortPause
 	return true
 }
