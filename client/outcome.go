@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // An Outcome says what an ended question means for the claimant. Paid alone cannot
@@ -20,11 +22,6 @@ const (
 	OutcomeInconclusive Outcome = "inconclusive"
 )
 
-// unsettling are the notes which say that more may be owed than was awarded.
-var unsettling = []string{
-	"across_threshold", "at_least", "began_after_asked", "beginning_in_doubt", "incident_undated", "not_worked_out", "too_early",
-}
-
 // OutcomeOf returns that of a final answer. Everything that it reads is sealed, so
 // each SDK works it out from a result's proof, and results of earlier releases have one too.
 func OutcomeOf(answer []byte, award, paid int64, note string) Outcome {
@@ -34,7 +31,7 @@ func OutcomeOf(answer []byte, award, paid int64, note string) Outcome {
 		notes = append(notes, code)
 	}
 	switch {
-	case len(answer) == 0, IsInconclusive(answer), slices.ContainsFunc(notes, func(n string) bool { return slices.Contains(unsettling, n) }):
+	case record.IsUnsettled(answer, note):
 		return OutcomeUnresolved
 	case !slices.Contains(notes, noteAnyBeginning) && mayBeShortForADate(answer, award, paid, notes):
 		return OutcomeUnresolved
@@ -81,4 +78,4 @@ func NoteToSeal(answer []byte, award, paid int64, note string) string {
 }
 
 // IsInconclusive reports whether an answer says that it is too early to tell, or that the sources conflict.
-func IsInconclusive(answer []byte) bool { return bytes.HasPrefix(answer, []byte(`{"inconclusive"`)) }
+func IsInconclusive(answer []byte) bool { return record.IsInconclusive(answer) }
