@@ -112,11 +112,10 @@ func (q *Question) payerWon() bool {
 
 // memorisePages notes the named pages that a round has read, and forgets those that it has waited for in vain.
 // Two liars can leave that in doubt in a small count. A page is then kept unless the round found only silence: one that they made up costs a wait at most.
-func (k *Kernel) memorisePages(q *Question, h *Hearing, r *certificate.Round) {
+func (k *Kernel) memorisePages(q *Question, h *Hearing, r *certificate.Round, maybe, read record.Sources) {
 	if q.is.Record.Limits.Check {
 		return
 	}
-	maybe, read := h.read(r.Count.Sure)
 	if maybe&^read&^q.is.Known != 0 && h.foundReports(r) {
 		read = maybe
 	}
