@@ -38,8 +38,7 @@ func (s *Steering) weighEarly(h *kernel.Hearing, p *plan) bool {
 	if _, covered := o.suffice(v, &t); covered {
 		s.close(h, p)
 	}
-	hush := s.hush(v, t, false)
-	s.k.Hush(h, kernel.Hush{Commits: hush.Commits, Shortfalls: hush.Shortfalls, Reveals: h.Seats()})
+	s.k.Hush(h, kernel.Hush{Commits: s.hush(v, t, false).Commits, Reveals: h.Seats()})
 	p.Alarm = s.now.Clock + shortPause
 	return true
 }
