@@ -81,6 +81,8 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [segments](segments.md) | Append history to files, name hearings by digest, and find ids without filters. |
 | [shelf](shelf.md) | Keep on disk only the shelf of the saved checkpoint, and seal it by a sum that needs no rereading. |
 | [archive](archive.md) | Move old history to a folder or a bucket that nobody need trust. |
+| [lists](lists.md) | Add results up by class in a tree, and let lists and totals read only what they want. |
+| [long-windows](long-windows.md) | Read the questions of ending windows ahead, and let the shelf grow to 14 million. |
 | [leaping](leaping.md) | Let an empty disk vote once it has the sealed ids, and fetch old results afterward. |
 | [snapshots](snapshots.md) | Prune the log, and let a node that is far behind verify history forward from any peer. |
 | [changing-the-log](changing-the-log.md) | The log checks a change itself, and a signed header proves which of several signed changes won. Says what past keys can forge. |
@@ -148,6 +150,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [batches-in-bits](batches-in-bits.md) | Pack a batch's numbers in bits, and its texts in a fixed code. A question takes a fifth fewer bytes of log, for 2 µs. |
 | [signatures-in-lanes](signatures-in-lanes.md) | Check groups of signatures in vector registers. That takes a third off with AVX2, and nearly two thirds with AVX-512 IFMA. |
 | [keeping-for-less](keeping-for-less.md) | What a question costs outside the kernel, by cause. Its CPU fell by a sixth, where the aim was a half. Entering questions in the register on demand loses. |
+| [less-garbage](less-garbage.md) | Code in huge pages saves a twentieth of a validator's CPU, and the runtime's monitor took more than any profile showed. Less garbage gained little, and a profile-guided build nothing. |
 | [node-cpu](node-cpu.md) | Check signatures in groups, and do all that can be done while a block is voted on. Huge pages gained nothing. |
 | [cost-of-a-block](cost-of-a-block.md) | The 15 cores were a fault of the benchmark. Remember awards, sites and lately asked contracts; a block under hearings still takes 1.4 cores on a busy machine. |
 | [catching-up](catching-up.md) | Replay only the hall, from a checkpoint that follows the log's bytes. About 15 s after a 20 s outage, not the 10 that we wanted. |
@@ -207,4 +210,5 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [one-offs](one-offs.md) | A question with no template has a contract to itself, which follows from its args and goes when it ends. Its quotes are sealed. |
 | [adjusters](adjusters.md) | A ruling is one more loss in the ledger. It takes all the time that its claim could have had, so a wrong date cannot have a loss paid twice. |
 | [hurricane tracks](tracks.md) | Validators agree on a storm's track once, and each policy measures from its own place. |
+| [the stages of a block](stages-of-a-block.md) | A trace at 400 shows what each stage of a block waits for. |
 | [retries](retries.md) | A retry is an ordinary claim under a key that names the old one. The ledger pays it once, and the hall keeps nothing for it. |
