@@ -27,6 +27,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [flat-kernel](flat-kernel.md) | Seats are recycled rows, and votes are read and ruled on beside the hall. Questions and answers stay ordinary Go, and the budget is missed. |
 | [counting-ahead](counting-ahead.md) | Votes are counted while their block is voted on, and hearings are fetched from memory in groups. That takes a third off the serial time, and under a tenth off all CPU. |
 | [rows](rows.md) | Steering looks at fewer hearings, and hearings and counts take half the memory. Questions stay ordinary Go, and the aim of 4 kB each is missed. |
+| [instructions](instructions.md) | The hall is bound by its instructions, and not by memory. A vote's majority spares its ranking, and each cause has a budget. Fewer looks lost among silent liars. |
 | [two-families](two-families.md) | Every answer needs two operators and two model families, and a misreading counts once for only a minute. |
 | [steering](steering.md) | Every steering rule, and what switching it off costs. |
 | [final-runs](final-runs.md) | Every scenario on the second design, in simulated time and on real machines. |

@@ -110,7 +110,7 @@ func (q *Question) payerWon() bool {
 	return won > 0 && q.is.Record.Appeals[won-1].Side == certificate.Payer
 }
 
-// memorisePages notes the named pages that a round has read, and forgets those that it has waited for in vain.
+// memorisePages notes the named pages that a round has read, as [Hearing.read] gives them, and forgets those that it has waited for in vain.
 // Two liars can leave that in doubt in a small count. A page is then kept unless the round found only silence: one that they made up costs a wait at most.
 func (k *Kernel) memorisePages(q *Question, h *Hearing, r *certificate.Round, maybe, read record.Sources) {
 	if q.is.Record.Limits.Check {

@@ -12,7 +12,7 @@ type spare[T any] []*T
 
 const mostSpare = 1 << 12
 
-// take returns one as it was given, or else a zero one.
+// take returns one as it was given, or else a zero one. Whoever gives one clears it first.
 func (s *spare[T]) take() (thing *T) {
 	last := len(*s) - 1
 	if last < 0 {
