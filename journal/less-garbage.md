@@ -49,8 +49,9 @@ So 2,700 bytes of about 50,000 should be worth 1.3%. That is reckoned.
 Finding a small page is dear in a virtual machine. `MADV_COLLAPSE` needs Linux 6.1, and for a program's file it needs a kernel and a file system that can. Where it fails, nothing changes.
 
 **The monitor is in no profile.** It is a thread of Go's runtime that takes a processor from a goroutine which is stuck in a system call. After each such find it wakes every 20 µs for a while, and a node syncs files all the time.
-Only a process with `CAP_SYS_NICE` may give another of its threads more slack. **The lab's validators have that, and those of our systemd unit do not,** so up to 3% of the CPU in the lab's runs is not saved there.
-We did not widen the unit's privileges for so little. A slack of 3 ms halved the thread's time again, but a blocked processor would then wait as much longer.
+Only a process with `CAP_SYS_NICE` may give another thread more slack. The lab's validators have that, and do it themselves. Our systemd unit has root do it once, as the node starts, so the node gains no privilege.
+We ran that command on an unprivileged node, and had systemd verify the unit, but no systemd has started it. **A container without that capability does not get this gain.**
+A slack of 3 ms halved the thread's time again, but a blocked processor would then wait as much longer.
 
 **Old blocks and records leave the page cache.** At 400, writing a file took 2.9 ms for each megabyte, and on our own machine 0.35. Those machines were new, so each page of the cache was touched for the first time,
 which [costs about 3 ms a megabyte](cost-of-a-page.md#the-heap). A node now frees what lies over 32 MB behind in its records, or 64 files behind in its log, and the next write gets those pages.

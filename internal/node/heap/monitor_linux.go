@@ -9,7 +9,7 @@ import (
 // calmMonitor lets the runtime's monitor oversleep. That thread looks for goroutines that have run long or are stuck in a system call. After each
 // that it finds, it asks to be woken every 20 µs, and a node makes many such calls. No profile shows its time. See journal/less-garbage.md.
 //
-// The kernel allows this only with CAP_SYS_NICE. Without that, nothing changes.
+// The kernel allows this only with CAP_SYS_NICE. Without that, nothing changes, so deploy/tallyhall.service has root do the same.
 func calmMonitor() {
 	const slack = time.Millisecond // The monitor sleeps for ten times as long when it has found nothing for a while.
 	if thread := monitorThread(); thread != "" {
