@@ -197,6 +197,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [benching-the-honest](benching-the-honest.md) | A dissent that a model family shares weighs a twelfth, and marks fade while a validator is away. |
 | [steering-for-less](steering-for-less.md) | One passage a hearing, a split that is read only twice, raced comparisons, and calls that wait for stalled seats. |
 | [the-tail-of-machines](the-tail-of-machines.md) | The simulator has machines that lose time to their hosts. No threshold of steering shortened the p99 among them, and more spare seats made it worse. |
+| [seats-in-the-story](seats-in-the-story.md) | In a story the models are full. Cancel the calls that nobody needs, keep spare seats, and read moving pages again in place of outvoting them. |
 | [the-slowest-percent](the-slowest-percent.md) | Hints start a payout's count and a text's hearing early. Spare seats and third sites go where the waits are longest. |
 | [drawing-appeals-ahead](drawing-appeals-ahead.md) | An appeal is drawn from a seal that exists already, and its seats read while it is on its way to the log. What is left of the slowest 1%. |
 | [two-false-alarms](two-false-alarms.md) | The wrong answers and the results out of order, under overload, were mistakes of the grader and of the sharded checker. |

@@ -44,7 +44,23 @@ Each cell is one run. The trials and the trace are on the branches `seats-lost-t
 
 No bar moved.
 
-RESULTS
+| on the thin story | seed | p99 | seats | calls | pages |
+|---|---|---|---|---|---|
+| before | 2 | 20.0 | 17.3 | 48.5 | 42.6 |
+| calls are cancelled | 2 | 18.8 | 17.8 | 52.2 | 45.9 |
+| and the budget is frugal later, and a short queue takes away nothing | 2 | 18.8 | 17.9 | 52.5 | 46.0 |
+| that, and lost spare seats are made good | 2 | 18.6 | 17.8 | 52.2 | 46.1 |
+| that row's base, and quiet payouts are lean, and large calls seldom read a third site | 2 | 19.2 | 18.0 | 50.2 | 43.4 |
+| | | | | | |
+| before, once seats [revealed ahead](revealing-ahead.md) of their halls | 1, 2 | 20.0, 19.4 | 17.6, 17.2 | 48.3, 48.6 | 43.0, 42.5 |
+| **all those, with the longer deadline, and texts that grow with their subjects** | 1, 2 | 18.7, 18.0 | 17.9, 17.6 | 50.6, 50.2 | 44.1, 43.6 |
+| | | | | | |
+| the same, once the log's waits were shorter | 2, 3 | 17.6, 17.4 | 17.7, 17.2 | 50.4, 50.4 | 43.9, 43.3 |
+| pages that were lately clear are read again | 2, 3 | 17.5, 17.2 | 17.0, 16.6 | 49.5, 48.7 | 43.0, 42.6 |
+| **and that reading is urgent** | 2, 3 | 17.3, 17.1 | 17.1, 16.6 | 49.8, 49.0 | 43.4, 42.6 |
+
+The longer deadline and the growing texts were not run by themselves. On seed 2, the row with both had a leader's race too, which was then dropped.
+With them, one text in 20 on a quiet contract took over 8.7 s to be accepted, where it had been 9.7 s. In the story that was 9.6 s for 14.8.
 
 **Cancelling.** A seat votes on two sites, and its third call runs on. Such calls, and those of spare seats, hold about a fifth of the slots. They are now cancelled once four fifths of the slots are wanted.
 An earlier trial gained 0.4 s, and was dropped since a provider may not free the slot, and the call could not be billed. A provider that does not free it refuses the next call, and the judge learns a lower limit, as it always has.
@@ -55,6 +71,9 @@ The call is billed for its prompt, by estimate. It still counts as a page. The f
 **A longer deadline for lean seats.** A seat that is merely slow answers within about a second more, and a new one takes nearly three. A pause is found by its missing seals, and needs no deadline.
 Our first version always waited longer, and `TestPastFailures/silent-liars-use-every-second-1105` failed: each of five readings took 20 s in place of 12. So it now holds only while few seats miss their hearings.
 
+**Reading again sooner.** A divided count was read again only if most seats saw their own sites out of step. But if the same pages have just passed a sure count, that is as good a sign. Such a claim now takes about 73 seats, and no longer than before.
+The last two rows did that for appeals too. A story in the hall's tests showed that this spends one of a payout's three rounds whenever its appeal is divided, so it is now only for first hearings.
+
 ## What lost
 
 These are on seed 2. Each is against a run that differed in nothing else, unless it says so.
@@ -62,7 +81,7 @@ These are on seed 2. Each is against a run that differed in nothing else, unless
 | trial | p99 | pages | |
 |---|---|---|---|
 | models with twice the slots | −1.1 s | +0.7 | so that was the most left to gain from queues, after cancelling |
-| hosts that steal nothing (seed 1, not smoothed) | −1.9 s | −1.4 | before [reveals were sent ahead](README.md) of the hall |
+| hosts that steal nothing (seed 1, not smoothed) | −1.9 s | −1.4 | before seats revealed ahead of their halls |
 | a deadline of 180%, for 250% | +1.3 s | +2.3 | |
 | a late validator's seats are replaced after 0.5 s, for 3 s, and no call is put off | +1.2 s | +1.5 | |
 | a validator is late after 0.5 s, and its seats are awaited for 6 s | 0 | 0 | |
