@@ -48,7 +48,7 @@ type Host struct {
 	Shelf shelving.Shelf
 	// Parse is [contract.Parse] for the templates of a snapshot, and defaults to it. A host that restores often may remember them.
 	Parse func(source []byte) (*contract.Template, error)
-	// Spread does some jobs, side by side if it can, and returns when all are done. It may be nil.
+	// Spread does some jobs, side by side if it can, and returns when all are done. A job may call it again. It may be nil.
 	Spread func(jobs int, do func(job int))
 }
 
