@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"os"
 	"slices"
 	"strings"
@@ -26,14 +27,32 @@ func keepHuge(ctx context.Context) {
 	if !canCollapse() {
 		return
 	}
+	tried := collapses{}
 	for tick := time.Tick(every); ; {
 		select {
 		case <-tick:
-			for _, at := range worthCollapsing() {
-				advise(at, hugePage, unix.MADV_COLLAPSE) // It changes no byte, so the memory may be in use, or gone. One that fails is tried again.
-			}
+			// It changes no byte, so the memory may be in use, or gone.
+			tried.try(worthCollapsing(), func(at uintptr) bool { return advise(at, hugePage, unix.MADV_COLLAPSE) })
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+// collapses has how many turns each page has had, or [collapsed].
+type collapses map[uintptr]int
+
+const collapsed = -1
+
+// try gives each page a turn. One that has failed is tried again ever more seldom, since a failure can cost milliseconds.
+func (c collapses) try(starts []uintptr, collapse func(at uintptr) bool) {
+	for _, at := range starts {
+		if c[at] == collapsed {
+			continue
+		}
+		c[at]++
+		if bits.OnesCount(uint(c[at])) == 1 && collapse(at) {
+			c[at] = collapsed
 		}
 	}
 }

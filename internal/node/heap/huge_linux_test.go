@@ -21,6 +21,20 @@ func TestTheProgramsCodeIsAmongItsMappings(t *testing.T) {
 	}
 }
 
+func TestAPageIsCollapsedOnceAndAFailureIsSeldomRepeated(t *testing.T) {
+	const willing, late, refusing = 1, 2, 3
+	tried, turnsOf := collapses{}, map[uintptr][]int{}
+	for turn := 1; turn <= 20; turn++ {
+		tried.try([]uintptr{willing, late, refusing}, func(at uintptr) bool {
+			turnsOf[at] = append(turnsOf[at], turn)
+			return at == willing || at == late && turn > 2
+		})
+	}
+	if want := (map[uintptr][]int{willing: {1}, late: {1, 2, 4}, refusing: {1, 2, 4, 8, 16}}); !reflect.DeepEqual(turnsOf, want) {
+		t.Errorf("they were tried at %v", turnsOf)
+	}
+}
+
 // Whether the kernel then has a huge page to give depends on the machine.
 func TestOnlyWellUsedPagesAreWorthCollapsing(t *testing.T) {
 	if _, err := os.Stat("/proc/self/pagemap"); err != nil {
