@@ -17,6 +17,7 @@ type Template struct {
 	Capacity   string   `json:"capacity,omitempty" doc:"What a site can carry on this network, in words."`
 	About      string   `json:"about,omitempty" doc:"Its promise, in its author's words."`
 	Args       []Arg    `json:"args,omitempty" doc:"What a question on it may bring."`
+	Answer     []Arg    `json:"answer,omitempty" doc:"The fields of its answer, which an adjuster fills in."`
 	TakesLinks bool     `json:"takes_links,omitempty" doc:"The parties may add articles for validators to read."`
 	Retired    bool     `json:"retired,omitempty" doc:"No policy can be made from it, or moved to it."`
 	Warnings   []string `json:"warnings,omitempty"`

@@ -85,6 +85,9 @@ func (s *server) showTemplate(name string) (*client.Template, error) {
 	for _, arg := range t.Parsed().Args() {
 		shown.Args = append(shown.Args, client.Arg(arg))
 	}
+	for _, field := range t.Parsed().AnswerForm() {
+		shown.Answer = append(shown.Answer, client.Arg(field))
+	}
 	shown.Reach, shown.Capacity = s.reach(shown.Risk, t.Parsed().TwoThirds), s.capacity()
 	if reach := shown.Reach; reach.FalsePayout > shown.Risk || reach.Undetermined > promisedUndetermined {
 		const tooSmall = "a network of %d validators is too small for all that is promised: if a third lie, a false payout passes with a " +

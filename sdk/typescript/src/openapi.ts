@@ -2887,6 +2887,8 @@ export interface components {
         Template: {
             /** @description Its promise, in its author's words. */
             about?: string;
+            /** @description The fields of its answer, which an adjuster fills in. */
+            answer?: components["schemas"]["Arg"][] | null;
             /** @description What a question on it may bring. */
             args?: components["schemas"]["Arg"][] | null;
             /** @description What a site can carry on this network, in words. */

@@ -471,6 +471,7 @@ class SweepBody(TypedDict):
 
 class Template(TypedDict):
     about: NotRequired[str]
+    answer: NotRequired[list[Arg] | None]
     args: NotRequired[list[Arg] | None]
     capacity: NotRequired[str]
     name: str
