@@ -17,6 +17,9 @@ type folder struct {
 
 	room docket
 
+	onShelf    *docket // a copy of its docket there, or nil if it has none,
+	knowsShelf bool    // if that was read ahead
+
 	pages    []byte // its row in the [pagesTable],
 	hasPages bool   // once that has been read
 }

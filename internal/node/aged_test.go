@@ -51,6 +51,7 @@ const (
 type aged struct {
 	*network
 	history uint64
+	claims  uint64 // that have been asked since
 }
 
 // newAged makes the network, or starts it again if -aged-dir has it. With prepare, a benchmark can change the options first.
@@ -77,8 +78,14 @@ func newAged(b *testing.B, results uint64, prepare ...func(*dev.Options)) *aged 
 	}
 	n.checkpointed(0)
 	n.Cluster.Stop()
-	n.replaceHistory()
+	original, first := dir+".original", n.Cluster.Nodes[0].Home
+	n.must(os.Rename(first.StoreDir(), original))
+	n.history = rareClaims * rareClaims // A recovery checks every result, so the long history comes after that.
+	n.cutLogs(n.replaceHistory(original))
 	n.must(n.recover("--accept-loss"))
+	n.history = results
+	n.replaceHistory(original)
+	n.must(os.RemoveAll(original))
 	n.startAll()
 	n.must(n.Cluster.WaitReady(n.ctx))
 	return n
@@ -98,10 +105,9 @@ func (n *aged) insure(prefix string, policies int) {
 	n.must(n.Client.Create(n.ctx, "port_closure", book...))
 }
 
-// replaceHistory gives every validator the first one's checkpoint, with another past, and a log that ends there.
-func (n *aged) replaceHistory() {
-	h := n.Cluster.Nodes[0].Home
-	old, err := store.Open(vfs.Default, h.StoreDir())
+// replaceHistory gives every validator the checkpoint of a store, with another past. It returns the checkpoint's height.
+func (n *aged) replaceHistory(original string) uint64 {
+	old, err := store.Open(vfs.Default, original)
 	n.must(err)
 	saved, savedErr := old.Checkpoint()
 	content := bytes.NewBuffer(saved)
@@ -133,18 +139,25 @@ func (n *aged) replaceHistory() {
 	label.Proof = tree.Prove(label.Height, seal.Signature(last.Seals[label.Height]), tree.Len()-1, statement)
 	n.must(s.ImportCheckpoint(slices.Concat((&replica.Checkpoint{Label: label, Content: [][]byte{changed}}).Pieces()...)))
 
-	cfg, _ := node.LogConfig(h)
+	for _, v := range n.Cluster.Nodes {
+		n.must(errors.Join(os.RemoveAll(v.Home.StoreDir()), s.Backup(v.Home.StoreDir())))
+	}
+	n.must(errors.Join(s.Close(), os.RemoveAll(dir)))
+	return label.Height
+}
+
+// cutLogs gives every validator a log that ends at a height.
+func (n *aged) cutLogs(height uint64) {
+	cfg, _ := node.LogConfig(n.Cluster.Nodes[0].Home)
 	cfg.Logger = slog.New(slog.DiscardHandler)
 	log, err := order.Open(cfg)
 	n.must(err)
-	anchor, err := log.Anchor(label.Height)
+	anchor, err := log.Anchor(height)
 	n.must(errors.Join(err, log.Close()))
 	for _, v := range n.Cluster.Nodes {
 		cfg, _ := node.LogConfig(v.Home)
-		n.must(errors.Join(os.RemoveAll(v.Home.StoreDir()), os.RemoveAll(v.Home.LogDir()), os.Remove(v.Home.MarkFile()),
-			s.Backup(v.Home.StoreDir()), order.Join(cfg, label.Height, anchor), v.Home.SaveSettings()))
+		n.must(errors.Join(os.RemoveAll(v.Home.LogDir()), os.Remove(v.Home.MarkFile()), order.Join(cfg, height, anchor), v.Home.SaveSettings()))
 	}
-	n.must(errors.Join(s.Close(), os.RemoveAll(dir)))
 }
 
 type madeUp struct {
