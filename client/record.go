@@ -152,6 +152,7 @@ type Draw struct {
 // commitments are closed, and only then may it reveal.
 type Seat struct {
 	Validator  int    `json:"validator"`
+	Model      string `json:"model,omitempty" doc:"Only in an export: the model that its validator had named when it committed."`
 	Committed  uint64 `json:"committed,omitempty" doc:"The height at which its commitment reached the log."`
 	Closed     uint64 `json:"closed,omitempty" doc:"The height at which it was first allowed to reveal."`
 	Revealed   uint64 `json:"revealed,omitempty" doc:"The height at which it did."`

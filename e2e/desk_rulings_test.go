@@ -62,9 +62,9 @@ func aClaimIsRetriedFromItsQueue(l lab) {
 
 func anAdjusterIsNamedAndRulesInTheDesk(l lab) {
 	holder, token := client.NewHolder()
+	l.insure("port_closure", client.Policy{ID: "valvik", Holder: holder})
 	surveyor := l.signIn(l.Info.Nodes[0].URL, l.enrolled("surveyor"))
 	payer, claimant := l.desk(), l.signIn(l.Info.Nodes[0].URL, token)
-	l.insure("port_closure", client.Policy{ID: "valvik", Holder: holder})
 	agree := func(proposal string) {
 		claimant.visit("policies/valvik")
 		claimant.await(pageText, proposal)

@@ -90,6 +90,9 @@ type state struct {
 	Reckonings map[string][]reckoning `cbor:",omitempty"` // each owner's line of dear claims
 	TurnsOwed  time.Duration          `cbor:",omitempty"` // a debt against [takingTurns]
 
+	Models       []Models       `cbor:",omitempty"` // by validator, of those that have named one
+	ModelsDigest *record.Digest `cbor:",omitempty"`
+
 	Unsettled []string                           // applications that have had reports of tokens, or long votes, oldest first
 	Reported  map[record.Validator]record.Tokens // all that each says it has spent
 	Timesheet spending.Timesheet                 // of this month; steering enters the seats

@@ -62,6 +62,9 @@ func (b *Books) Take(batch record.Verified, questions Questions) []Reply {
 	if !b.isMember(batch.From) {
 		return nil
 	}
+	if batch.Hello {
+		b.noteModel(batch.Batch)
+	}
 	b.readMeters(batch.Batch)
 	if len(batch.Requests) == 0 {
 		return nil

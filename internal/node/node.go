@@ -15,7 +15,7 @@
 //	each block      follow.go timetable.go work.go seals.go epochs.go checkpoints.go records.go archive.go
 //	too far behind  rescue.go backfill.go
 //	when it breaks  damage.go forks.go halt.go
-//	what it serves  serve.go backend.go proofs.go metrics.go commands.go orders.go calls.go
+//	what it serves  serve.go backend.go proofs.go metrics.go commands.go orders.go calls.go transcripts.go
 package node
 
 import (
@@ -46,6 +46,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/pace"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/node/snapshot"
+	"github.com/tallyhall/tallyhall/internal/node/transcripts"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
@@ -75,6 +76,8 @@ type node struct {
 	workload  order.Workload
 	roll      rollCall
 	survey    survey
+
+	transcripts *transcripts.Store
 
 	donor      atomic.Pointer[snapshot.Donor] // nil until the log is open
 	fetched    *snapshot.Snapshot             // to be installed
@@ -216,11 +219,12 @@ func (n *node) live(ctx context.Context) (err error) {
 	}
 	n.replica.Listener, n.replica.Cold, n.metrics = n, n.cold, newMetrics(n)
 	n.outbox = outbox.New(outbox.Config{
-		Network: h.Network, Self: h.Settings.Self, Key: h.Keys.Signing,
+		Network: h.Network, Self: h.Settings.Self, Key: h.Keys.Signing, Model: modelName(h.Settings.Model),
 		Append: func(entry []byte) error { return n.log.Append(entry) },
 		Demand: n.demand,
 		Landed: n.metrics.landed, Rewrite: hooks.Send,
 	})
+	n.transcripts = n.newTranscripts()
 	cfg, err := n.logConfig()
 	if err != nil {
 		return err
@@ -240,7 +244,7 @@ func (n *node) live(ctx context.Context) (err error) {
 	n.donor.Store(donor)
 	n.notebook = desk.NewNotebook(h.GroundsDir(), len(h.Genesis.Validators), n.logger)
 	n.desk = desk.New(judge.Config{
-		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Slots: h.Settings.Slots, Pace: n.pace.Seats,
+		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Slots: h.Settings.Slots, Pace: n.pace.Seats, Transcribe: n.transcribe,
 	}, pages, reader, n.notebook, n.outbox.Say)
 	switch err := n.run(ctx); {
 	case err == nil:
@@ -302,6 +306,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { n.pace.Run(ctx); return nil })
 	parts.Go(func() error { n.desk.Run(ctx); return nil })
 	parts.Go(func() error { n.webhooks.Run(ctx, api.Feed(backend{n})); return nil })
+	parts.Go(func() error { n.transcripts.Run(ctx); return nil })
 	parts.Go(func() error { n.keeper.Run(ctx); return nil })
 	parts.Go(func() error { n.accessLog.Run(ctx, n.logger); return nil })
 	parts.Go(func() error { return n.serveAPI(ctx) })

@@ -52,6 +52,7 @@ func (n *node) Decided(block *replica.Block, applied replica.Applied) error {
 		n.work(block, applied, behind || n.working.Load() == nil && n.log.Head() > block.Height+leastLag)
 	}
 	n.desk.Then(judged)
+	n.wantTranscripts(&applied.Effects.Effects)
 	return nil
 }
 

@@ -71,6 +71,7 @@ type Batch struct {
 
 	// Hello is set on the batch that carries a starting node's first nonce.
 	Hello bool
+	Model string // in that batch: the name of the model that the node will ask
 
 	Records
 }

@@ -108,7 +108,7 @@ func (r *Room) unpack(data []byte) *Batch {
 	}
 	u.start(u.rest)
 	u.rest, u.height = plain, height
-	b := &Batch{From: Validator(from), Height: height, Hello: u.flag()}
+	b := &Batch{From: Validator(from), Height: height, Hello: u.flag(), Model: u.text()}
 	b.Requests = u.requests()
 	b.Health = unpackList(u, leastRecord, func(r *Health) {
 		r.Trouble, r.Backlog = Trouble(u.byte()), time.Duration(min(u.number(), math.MaxInt32))*time.Millisecond
@@ -259,6 +259,10 @@ func (u *unpacker) explanation() *Explanation {
 		e.Evidence[i].Address, e.Evidence[i].Passage = AsString(texts[1+2*i]), AsString(texts[2+2*i])
 	}
 	e.Wording, e.Gaps = texts[0], u.gaps()
+	if u.flag() {
+		e.Transcript = new(TranscriptDigest)
+		u.fixed(e.Transcript[:])
+	}
 	return e
 }
 

@@ -6,11 +6,12 @@
 //
 //	NETWORK/packs/AFTER-LAST-DIGEST.pack
 //	NETWORK/marks/KEY/AFTER
+//	NETWORK/transcripts/DI/DIGEST
 //
 //	archive.go            settings, and bounds on waiting
 //	folder.go s3.go       the two kinds of storage
 //	pack.go read.go       writing and reading a pack
-//	marks.go
+//	marks.go transcripts.go
 package archive
 
 import (
