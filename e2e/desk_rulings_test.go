@@ -4,12 +4,14 @@ import (
 	"fmt"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/world/server"
 )
 
 // These stories of [TestTheDeskStatesNothingFalse] are about claims that end unresolved.
 
 // unresolvedOn makes a claim about an incident of which no site has heard, and waits for its end.
 func (l lab) unresolvedOn(asker *client.Client, policy, number string) string {
+	l.report(server.Story{Place: policy, Incident: "squall", Status: "nothing_yet"})
 	q, err := asker.Decide(l.ctx, policy, number, []byte(`{"incident":"squall"}`))
 	if l.check(err); q.Outcome != client.OutcomeUnresolved {
 		l.Fatalf("the claim is %+v", q)
