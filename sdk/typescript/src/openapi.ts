@@ -1369,6 +1369,12 @@ export interface components {
             /** @description As for creating them: up to 256 KiB. */
             contracts: unknown[] | null;
         };
+        CitingSeat: {
+            /** Format: int64 */
+            hearing: number;
+            /** Format: int64 */
+            validator: number;
+        };
         Contract: {
             /** @description The application that may rule on its unresolved claims. */
             adjuster?: string;
@@ -1481,6 +1487,14 @@ export interface components {
             template: string;
             watch?: components["schemas"]["Schedule"];
         };
+        Declaration: {
+            /** Format: int64 */
+            height: number;
+            /** Format: int64 */
+            made_ms: number;
+            /** @description Empty if it is not known. */
+            model: string;
+        };
         Dissent: {
             /** Format: date-time */
             at: string;
@@ -1508,6 +1522,8 @@ export interface components {
             /** @description The hearings that those bytes name by their digests, joined. */
             encoded_hearings?: string;
             format: string;
+            /** @description What each validator had said of its model, by the time that the question ended. */
+            models?: components["schemas"]["Models"][] | null;
             record: components["schemas"]["Record"];
             result: components["schemas"]["Question"];
             /** @description The validators of each epoch that its draws were in. */
@@ -1517,6 +1533,8 @@ export interface components {
             /** @description YAML. */
             template_source: string;
             terms: components["schemas"]["Terms"];
+            /** @description For a payout or an appeal: the prompts and the pages behind its passages. */
+            transcripts?: components["schemas"]["Transcript"][] | null;
         };
         Draw: {
             /**
@@ -1932,6 +1950,12 @@ export interface components {
             family: string;
             gone?: boolean;
             operator: string;
+        };
+        Models: {
+            /** @description Its last two changes of model, newest first. */
+            declared: components["schemas"]["Declaration"][] | null;
+            /** Format: int64 */
+            validator: number;
         };
         Moment: {
             /**
@@ -2727,6 +2751,8 @@ export interface components {
              * @description The height at which its commitment reached the log.
              */
             committed?: number;
+            /** @description Only in an export: the model that its validator had named when it committed. */
+            model?: string;
             /**
              * Format: int64
              * @description The height at which it did.
@@ -2739,6 +2765,24 @@ export interface components {
             validator: number;
             /** @description Its answer, packed as the commitment binds it. On wordings, a bit for each text. */
             vote?: string;
+        };
+        Shown: {
+            /** @description What the model was told before each page. Absent if no model read any. */
+            instructions?: string;
+            pages: components["schemas"]["ShownPage"][] | null;
+        };
+        ShownPage: {
+            /** @description What the model was told about the page. */
+            note?: string;
+            question?: string;
+            text?: string;
+            /** @description After redirects. */
+            url: string;
+            /**
+             * @description Why there is no text. key: the validator has a key for that site. length: the pages together were too long.
+             * @enum {string}
+             */
+            withheld?: "key" | "length";
         };
         SignedRow: {
             args: unknown;
@@ -2986,6 +3030,12 @@ export interface components {
             tokens: components["schemas"]["Tokens"];
             /** Format: int64 */
             undetermined: number;
+        };
+        Transcript: {
+            cited_by: components["schemas"]["CitingSeat"][] | null;
+            digest: string;
+            /** @description Absent if no validator that keeps it could give it. */
+            shown?: components["schemas"]["Shown"];
         };
         Validator: {
             /** @description It is off the log, or well behind. */

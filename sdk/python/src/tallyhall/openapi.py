@@ -104,6 +104,11 @@ class CheckInputBody(TypedDict):
     contracts: list[Any] | None
 
 
+class CitingSeat(TypedDict):
+    hearing: int
+    validator: int
+
+
 Cover = TypedDict(
     "Cover",
     {
@@ -114,6 +119,12 @@ Cover = TypedDict(
         "waiting": NotRequired[str | None],
     },
 )
+
+
+class Declaration(TypedDict):
+    height: int
+    made_ms: int
+    model: str
 
 
 class Dissent(TypedDict):
@@ -216,6 +227,11 @@ class Member(TypedDict):
     family: str
     gone: NotRequired[bool]
     operator: str
+
+
+class Models(TypedDict):
+    declared: list[Declaration] | None
+    validator: int
 
 
 class Moment(TypedDict):
@@ -384,11 +400,20 @@ class Seat(TypedDict):
     closed: NotRequired[int]
     commitment: NotRequired[str]
     committed: NotRequired[int]
+    model: NotRequired[str]
     revealed: NotRequired[int]
     salt: NotRequired[str]
     trouble: NotRequired[str]
     validator: int
     vote: NotRequired[str]
+
+
+class ShownPage(TypedDict):
+    note: NotRequired[str]
+    question: NotRequired[str]
+    text: NotRequired[str]
+    url: str
+    withheld: NotRequired[Literal["key", "length"]]
 
 
 class SignedRow(TypedDict):
@@ -907,6 +932,11 @@ class RowResult(TypedDict):
     row: int
 
 
+class Shown(TypedDict):
+    instructions: NotRequired[str]
+    pages: list[ShownPage] | None
+
+
 class SiteList(TypedDict):
     sites: list[SiteRate]
 
@@ -930,6 +960,12 @@ class Timesheet(TypedDict):
     month: str
     since: NotRequired[str]
     validators: list[Work]
+
+
+class Transcript(TypedDict):
+    cited_by: list[CitingSeat] | None
+    digest: str
+    shown: NotRequired[Shown]
 
 
 class WebhookStatus(TypedDict):
@@ -1132,12 +1168,14 @@ class Dossier(TypedDict):
     encoded: str
     encoded_hearings: NotRequired[str]
     format: str
+    models: NotRequired[list[Models] | None]
     record: Record
     result: Question
     rosters: list[Roster] | None
     seals: list[Proof] | None
     template_source: str
     terms: Terms
+    transcripts: NotRequired[list[Transcript] | None]
 
 
 class Entry(TypedDict):
