@@ -45,14 +45,14 @@ func (l lab) clientOf(token string) *client.Client {
 
 func aClaimIsRetriedFromItsQueue(l lab) {
 	holder, token := client.NewHolder()
-	l.insure("port_closure", client.Policy{ID: "ulvik", Holder: holder})
-	l.unresolvedOn(l.clientOf(token), "ulvik", "ULV-1")
-	l.report(closure("ulvik", "squall", 60))
+	l.insure("port_closure", client.Policy{ID: "retrith", Holder: holder})
+	l.unresolvedOn(l.clientOf(token), "retrith", "RET-1")
+	l.report(closure("retrith", "squall", 60))
 
 	b := l.signIn(l.Info.Nodes[0].URL, token)
 	b.visit("queues")
-	b.await(queueText("To retry"), "To retry 1", "ULV-1")
-	b.tabTo("ULV-1")
+	b.await(queueText("To retry"), "To retry 1", "RET-1")
+	b.tabTo("RET-1")
 	b.press("\r")
 	b.choose("Retry…")
 	b.look("retry")
@@ -64,24 +64,24 @@ func aClaimIsRetriedFromItsQueue(l lab) {
 
 func anAdjusterIsNamedAndRulesInTheDesk(l lab) {
 	holder, token := client.NewHolder()
-	l.insure("port_closure", client.Policy{ID: "valvik", Holder: holder})
+	l.insure("port_closure", client.Policy{ID: "rulham", Holder: holder})
 	surveyor := l.signIn(l.Info.Nodes[0].URL, l.enrolled("surveyor"))
 	payer, claimant := l.desk(), l.signIn(l.Info.Nodes[0].URL, token)
 	agree := func(proposal string) {
-		claimant.visit("policies/valvik")
+		claimant.visit("policies/rulham")
 		claimant.await(pageText, proposal)
 		claimant.choose("Agree…")
 		claimant.look("agree")
 		claimant.submit()
 		claimant.await(pageText+`.includes("The payer proposes")`, "false")
 	}
-	payer.visit("policies/valvik")
+	payer.visit("policies/rulham")
 	payer.choose("Name an adjuster…")
 	payer.enter("args.adjuster", "surveyor")
 	payer.submit()
 	agree("The payer proposes that surveyor be the adjuster")
 
-	claim := l.unresolvedOn(l.clientOf(token), "valvik", "VAL-1")
+	claim := l.unresolvedOn(l.clientOf(token), "rulham", "RUL-1")
 	rule := func(hours, span string) {
 		surveyor.choose("Rule…")
 		surveyor.see(span)
@@ -90,8 +90,8 @@ func anAdjusterIsNamedAndRulesInTheDesk(l lab) {
 		surveyor.enter("reason", "From the port’s log.")
 	}
 	surveyor.visit("queues")
-	surveyor.await(queueText("To rule on"), "To rule on 1", "VAL-1")
-	surveyor.tabTo("VAL-1")
+	surveyor.await(queueText("To rule on"), "To rule on 1", "RUL-1")
+	surveyor.tabTo("RUL-1")
 	surveyor.press("\r")
 	rule("12", "Whatever date you give")
 	surveyor.look("rule")
