@@ -59,10 +59,18 @@ type listing struct {
 // newestFirst lists the open questions and then the ended, each newest first.
 func (s *server) newestFirst(ctx context.Context, f Filter, contract string) (*listing, error) {
 	who, err := s.reader(ctx)
-	if err == nil {
-		who.named = f.Named || f.ToRule
-		f.Owner, err = who.focus(f.Owner, contract), s.sync(ctx) // A cursor may come from a node that is further on.
+	if err != nil {
+		return nil, err
+	} else if err := s.sync(ctx); err != nil { // A cursor may come from a node that is further on.
+		return nil, err
 	}
+	return s.newestFor(ctx, who, f, contract)
+}
+
+// newestFor is [server.newestFirst] for a caller that has synced. It takes the reader over.
+func (s *server) newestFor(ctx context.Context, who *reader, f Filter, contract string) (*listing, error) {
+	who.named = f.Named || f.ToRule
+	f.Owner = who.focus(f.Owner, contract)
 	l := &listing{Filter: f, who: who, contract: contract}
 	l.rank = func(q *certificate.Question) uint64 { return openRank - q.Asked.Height }
 	l.ended = func(after uint64, visit func(uint64, *record.Result) bool) error {
@@ -71,10 +79,7 @@ func (s *server) newestFirst(ctx context.Context, f Filter, contract string) (*l
 		}
 		return s.walkEnded(&endedWalk{listing: l, before: math.MaxUint64 - after, visit: func(seq uint64, r *record.Result) bool { return visit(math.MaxUint64-seq, r) }})
 	}
-	if err == nil {
-		err = s.scan(ctx, l.findReach)
-	}
-	return l, err
+	return l, s.scan(ctx, l.findReach)
 }
 
 // newestOn visits one contract's results by its own index: those that never had

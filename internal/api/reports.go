@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/csv"
 	"encoding/json"
@@ -96,13 +97,14 @@ func asJSON(body any) *huma.StreamResponse {
 type walk struct {
 	*listing
 	cursor  string
+	size    int             // of a page, if that is not the usual one
 	open    map[string]bool // those that it met open, and may meet again ended
 	release []func()        // of the memory that those take
 }
 
 // next returns the questions on the next page. The cursor is empty after the last.
 func (s *server) next(ctx context.Context, w *walk) (questions []client.Question, err error) {
-	page, err := s.page(ctx, w.listing, w.cursor, reportPage, reportBytes)
+	page, err := s.page(ctx, w.listing, w.cursor, cmp.Or(w.size, reportPage), reportBytes)
 	if err != nil {
 		return nil, err
 	}

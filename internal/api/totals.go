@@ -16,7 +16,7 @@ import (
 )
 
 // Most totals come from sums by class, and take no time. Others read each question, and give a cursor once they have read
-// reportPage of them and their time is up. That is short for a first request, and long for a reader who has shown that it wants the rest.
+// leastScanned of them and their time is up. That is short for a first request, and long for a reader who has shown that it wants the rest.
 const firstTotalsLimit, totalsLimit = 200 * time.Millisecond, 10 * time.Second
 
 type totalsInput struct {
@@ -47,7 +47,7 @@ func (s *server) totals(ctx context.Context, in *totalsInput) (*client.Totals, e
 		t.until = time.Now().Add(totalsLimit)
 	}
 	if in.Contract != "" {
-		return &t.Totals, s.totalOnContract(ctx, t, &walk{listing: l, cursor: in.Cursor})
+		return &t.Totals, s.totalOnContract(ctx, t, &walk{listing: l, cursor: in.Cursor, size: fewResults})
 	}
 	before := math.MaxUint64 - at.rank
 	if at.rank < endedRank {
@@ -189,7 +189,7 @@ func (s *server) totalEnded(ctx context.Context, t *total, l *listing, before ui
 			t.addQuestion(&q)
 		}
 		read, unread = read+1, cmp.Or(unread, err, ctx.Err())
-		return unread == nil && (read < reportPage || time.Now().Before(t.until))
+		return unread == nil && (read < leastScanned || time.Now().Before(t.until))
 	}
 	err = s.walkEnded(w)
 	if w.stoppedAt > 0 {

@@ -216,7 +216,7 @@ func (m *madeUp) vary(r record.Result, seq uint64, unix int64) record.Result {
 	m.positions[r.Contract]++
 	r.Position, r.AskedAt, r.EndedAt = m.positions[r.Contract], unix-7200*second-m.dice.Int64N(30*second), unix
 	r.Question, r.Request = record.QuestionFor(r.Asked.App, r.Asked.Key), record.Hash("request", record.Number(seq))
-	r.Tokens = record.Tokens{Input: m.dice.Uint64N(5000), Output: m.dice.Uint64N(300)}
+	r.Award, r.Paid, r.Note, r.Tokens = 0, 0, "", record.Tokens{Input: m.dice.Uint64N(5000), Output: m.dice.Uint64N(300)}
 	switch kind := m.dice.IntN(100); {
 	case seq%stride == 3:
 		r.Final, r.Answer, r.Ranges, r.Cause, r.Reason = false, nil, nil, "fault", "the sources could not be read"

@@ -205,3 +205,31 @@ func TestACheckFindsAnyRowThatIsLostOrAnyResultThatDiffers(t *testing.T) {
 		t.Error("it did not find a wrong sum")
 	}
 }
+
+// This is all that the index adds to the storing of a result that an application asked, among 120 classes.
+func BenchmarkBudgetOfAResult(b *testing.B) {
+	const block, mostAllocations = 800, 8
+	results, facts, seq := make([]record.Result, block), make([]sums.Facts, block), uint64(0)
+	for i := range results {
+		owner := fmt.Sprint("application-", i%40)
+		results[i] = record.Result{Owner: owner, Final: true, Answer: []byte(`{"closed":true,"hours":53}`), Award: int64(i % 3), Paid: int64(i % 3 / 2)}
+		results[i].Asked.App, results[i].Bound.Template = owner, "port_closure"
+	}
+	index, _ := sums.Open(new(sumstest.Memory)) // It is empty.
+	add := func() {
+		for i := range results {
+			facts[i] = sums.FactsOf(seq+1+uint64(i), &results[i])
+		}
+		if err := index.Add(seq, block, func(i int) *sums.Facts { return &facts[i] }); err != nil {
+			b.Fatal(err)
+		}
+		seq += block
+	}
+	if allocations := testing.AllocsPerRun(64, add); allocations > mostAllocations {
+		b.Errorf("a block of %d results took %.0f allocations", block, allocations)
+	}
+	for b.Loop() {
+		add()
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*block), "ns/result")
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 	"sync"
 	"testing"
@@ -34,12 +35,13 @@ func BenchmarkWindows(b *testing.B) {
 	}
 	for range turns {
 		for _, w := range both {
-			w.rehearsing, w.deciding, w.ended = 0, 0, 0
+			w.rehearsing, w.deciding, w.ended = spent{}, spent{}, 0
 			for range blocks {
 				w.step(true)
 			}
 			each := func(d time.Duration) float64 { return d.Seconds() * 1e6 / (blocks * perBlock) }
-			fmt.Printf("window %8s, %8d open, %6d ended: µs a question to rehearse %5.1f, to decide %5.1f\n", w.window, w.hall.Open(), w.ended, each(w.rehearsing), each(w.deciding))
+			fmt.Printf("window %8s, %8d open, %6d ended: µs a question to rehearse %5.1f, to decide %5.1f, and of its own thread's for that %5.1f\n",
+				w.window, w.hall.Open(), w.ended, each(w.rehearsing.wall), each(w.deciding.wall), each(w.deciding.own))
 		}
 	}
 }
@@ -48,8 +50,17 @@ type windows struct {
 	*history
 	window               time.Duration
 	saving               sync.WaitGroup
-	rehearsing, deciding time.Duration
+	rehearsing, deciding spent
 	ended                int
+}
+
+// A busy machine changes the time on the clock far more than that of a thread.
+type spent struct{ wall, own time.Duration }
+
+func threadTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) // Linux always has this clock.
+	return time.Duration(used.Nano())
 }
 
 func newWindows(b *testing.B, window time.Duration) *windows {
@@ -69,10 +80,12 @@ func (w *windows) step(isTimed bool) {
 	}
 	var decision *Decision
 	var err error
-	timed := func(part string, sum *time.Duration, do func()) {
-		began := time.Now()
+	timed := func(part string, sum *spent, do func()) {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		began, used := time.Now(), threadTime()
 		pprof.Do(context.Background(), pprof.Labels("part", fmt.Sprint(part, "-", w.window, "-", isTimed)), func(context.Context) { do() })
-		*sum += time.Since(began)
+		sum.wall, sum.own = sum.wall+time.Since(began), sum.own+threadTime()-used
 	}
 	w.Rest()
 	timed("rehearse", &w.rehearsing, func() { w.Rehearse(block) })
