@@ -194,11 +194,17 @@ func (k *View) Search(s Search) {
 	}
 }
 
+// An entered is a class that a search has entered, and how many questions it has in the bucket.
+type entered struct {
+	class *Class
+	count int
+}
+
 // searchLevel reads the buckets from one down to another. Below the top level, it looks only at the classes that were entered above.
-func (k *View) searchLevel(s *Search, level int, highest, lowest uint64, above map[string]*Class) (more bool) {
+func (k *View) searchLevel(s *Search, level int, highest, lowest uint64, above map[string]entered) (more bool) {
 	type bucket struct {
 		number  uint64
-		entered map[string]*Class
+		entered map[string]entered
 	}
 	var buckets []bucket
 	start := sumKey(level, min(highest, s.From>>(sumBits*level)))
@@ -207,17 +213,21 @@ func (k *View) searchLevel(s *Search, level int, highest, lowest uint64, above m
 		if number < lowest {
 			break
 		}
-		class := above[string(encoded)]
+		class := above[string(encoded)].class
 		if above == nil {
 			class = shelving.Decode[Class](encoded)
 		}
-		if class == nil || !s.Enters(class, shelving.Decode[Sum](value)) {
+		if class == nil {
+			continue
+		}
+		sum := shelving.Decode[Sum](value)
+		if !s.Enters(class, sum) {
 			continue
 		}
 		if len(buckets) == 0 || buckets[len(buckets)-1].number != number {
-			buckets = append(buckets, bucket{number, map[string]*Class{}})
+			buckets = append(buckets, bucket{number, map[string]entered{}})
 		}
-		buckets[len(buckets)-1].entered[string(encoded)] = class
+		buckets[len(buckets)-1].entered[string(encoded)] = entered{class, sum.Count}
 	}
 	for _, b := range buckets {
 		if level == 0 {
@@ -232,11 +242,16 @@ func (k *View) searchLevel(s *Search, level int, highest, lowest uint64, above m
 	return true
 }
 
-func (k *View) shelvedAt(height uint64, classes map[string]*Class) (found []Shelved) {
-	for class := range classes {
+// shelvedAt stops at the last question of each class. The next row could lie beyond the markers of millions that have ended.
+func (k *View) shelvedAt(height uint64, classes map[string]entered) (found []Shelved) {
+	for class, e := range classes {
+		all := len(found) + e.count
 		address := Stub{Asked: height, class: tagOf([]byte(class))}.address()
 		for id, row := range shelving.Under(k.host.Shelf, questionKey(address[:idAt]), nil) {
 			found = append(found, Shelved{record.QuestionID(id), row})
+			if len(found) == all {
+				break
+			}
 		}
 	}
 	slices.SortFunc(found, func(a, b Shelved) int { return bytes.Compare(a.ID[:], b.ID[:]) })
