@@ -4,7 +4,7 @@
 
 Among 400, the machines run short of CPU, and the kernel, the count and steering take three tenths of a validator's. The aim was to halve that.
 [Three](flat-kernel.md) [earlier](counting-ahead.md) [rounds](rows.md) had blamed cold memory, and each ended at a flat profile. The plan was to make questions and hearings into rows with no pointers.
-**The aim is missed again: the hall takes about 0.82 of what it did at `ef130b0b`.**
+**The aim is missed again: the hall takes 0.79 to 0.86 of the time that it took at `ef130b0b`.**
 
 ## How it was measured
 
@@ -50,9 +50,24 @@ Each row is over the one before, from runs side by side.
 | Sorting no longer stalls on each commitment. Commitments are opened in one block of memory, long ones lie in one array, and a count skips the answers that are short of every bar | 0.91, 1.00 | 0.93, 1.03 | 0.91, 1.00 |
 | Each step of `prefetch.Each` takes 32 things before the next step does, and the rehearsal opens, rules, counts and words in separate steps | 0.95, 0.96 | 0.97, 0.99 | 0.96, 0.98 |
 | A survey takes a seat whose model has a queue as a usual one. This log has few of those, and real validators spent 0.6% of their CPU on unusual seats | 1.03 | 1.00 | 1.01 |
-| **the first four, over `ef130b0b`** | **0.71** | **0.89** | **0.82** |
+| **all, over `ef130b0b`, in three runs of two pairs** | **0.76, 0.75, 0.69** | **0.92, 0.94, 0.87** | **0.85, 0.86, 0.79** |
 
 By the profiles, the majority gained about 4 µs, and the single visit about 2. The third row's two runs disagree. Of its parts, only the sorting shows in both (4.3 µs to 2.6).
+
+## With 70,000 open
+
+No log of today's rules has that backlog. But an appeal window of 20 s keeps as many in memory, and each of them still does all of its work. It is the longest window that is not spent on the shelf.
+Each build recorded its own log of `peak` among 400 with that window, which `BenchmarkQuestion` does under `-window 20s`. Both logs took 50,600 questions in seconds 40 to 60, and ended 40,000. Today's had 70,520 open at its end.
+Most of those are accepted, whereas in a real backlog most are pending.
+
+These are whole replicas, so they have the other work up to `ad5e8d54` too. Two copies of each ran side by side on a busy machine, three times.
+
+| for each question | fe2fbafc | now | ratio in each run |
+|---|---|---|---|
+| CPU, µs | 275 to 289 | 201 to 237 | 0.81, 0.82, 0.73 |
+| serial time, µs | 81 to 85 | 53 to 65 | 0.75, 0.75, 0.66 |
+| allocations | 122 to 132 | 92 | |
+| live heap in all, MB | 635 | 626 | |
 
 ## A budget for each cause
 
