@@ -13,10 +13,11 @@ import (
 
 // mayName keeps either side from judging its own case. A payer that names no claimant has nobody to wrong.
 func (c *Contract) mayName(adjuster string, template *Template) *Refusal {
+	hasClaimant := len(c.claimants()) > 0 || slices.ContainsFunc(c.Appellants, func(app string) bool { return app != c.Owner })
 	switch {
 	case !template.parsed.PaysOnce():
 		return paysEveryTime
-	case adjuster == c.Owner && len(c.claimants()) > 0, adjuster != c.Owner && c.MayAppeal(adjuster):
+	case adjuster == c.Owner && hasClaimant, adjuster != c.Owner && c.MayAppeal(adjuster):
 		return refusal(Invalid, "adjuster", "%s is on one side of the policy; name an application that is on neither", adjuster)
 	}
 	return nil

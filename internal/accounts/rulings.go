@@ -1,8 +1,10 @@
 package accounts
 
 import (
+	"fmt"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
@@ -54,6 +56,9 @@ func (b *Books) considerRuling(v *visit, c *Contract, value []byte) (Action, *Re
 		if err != nil {
 			return passing(refusalOf(Invalid, "args", err.Error()))
 		}
+		if edition := c.keptEditionOf(ask, ruled.Began); edition > 0 && !ruled.Pays() && ruled.Began.Meets(span) {
+			return passing(refusalOf(Conflict, "args", fmt.Sprintf("the loss began before a move with keep, so this claim's edition cannot judge it; rule on a new claim with %q: %d", EditionArg, edition)))
+		}
 		ask.Given = &ruled
 		v.lastly = func() *Refusal {
 			if v.questions.RefutesRuling(ask) {
@@ -72,6 +77,20 @@ func (b *Books) considerRuling(v *visit, c *Contract, value []byte) (Action, *Re
 		b.recent.add(c, v.contractBytes)
 		open()
 	}, nil
+}
+
+// keptEditionOf returns the edition, from 1, that covers a loss which began before a question's own edition reaches back to. It is otherwise 0.
+// The network asks a claim again under that edition, but cannot do so with a ruling, which would thus deny a loss that is covered.
+func (c *Contract) keptEditionOf(ask *Ask, began contract.Span) int {
+	for moves := ask.Edition.Moves; moves >= 0; moves-- {
+		if from := c.Edition(moves).From; from != 0 && ask.Case.BeganBefore(began.Last, time.UnixMilli(from)) {
+			continue
+		} else if moves < ask.Edition.Moves {
+			return moves + 1
+		}
+		break
+	}
+	return 0
 }
 
 func refusalOf(code RefusalCode, field, detail string) *Refusal {

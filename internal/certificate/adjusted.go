@@ -55,7 +55,8 @@ func (r *Round) leavesRoomFor(ruling *Round) bool {
 	case found.High > found.Award:
 		return r.Began.Meets(ruling.Began)
 	}
-	return r.Began.Holds(ruling.Began, 0)
+	// A signed day is 50 hours long, so a report that gives only its week or month may take in just a part of it.
+	return r.Began.Meets(ruling.Began) && r.Began.Last-r.Began.First >= ruling.Began.Last-ruling.Began.First
 }
 
 // checkAdjusted checks that a round is the answer that was signed. Only the seal vouches that its signer was

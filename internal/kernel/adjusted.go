@@ -39,7 +39,11 @@ func (k *View) isRefutedRuling(q *Question, asked *contract.Case) bool {
 	r, t := &q.is.Record, asked.Template()
 	anyReport := func(*report, *contract.Template, *report) bool { return true }
 	return slices.ContainsFunc(k.verdicts(verdictsKey(q, asked)), func(v verdict) bool {
-		isTwin := !t.PaysByIncident() || t.SpansMayJoin(r.Outcome().Began, v.Fell)
+		if v.TookNothing && paysAny(r.Outcome()) {
+			return false
+		}
+		began := r.Outcome().Began // What fell may have been misdated, so the date that the verdict found counts too.
+		isTwin := !t.PaysByIncident() || t.SpansMayJoin(began, v.Fell) || t.SpansMayJoin(began, v.Began)
 		return isTwin && v.denies(asked, r.Outcome()) && (v.Edition.Moves <= r.Edition.Moves || k.isOnReportOf(&v, q, asked, anyReport))
 	})
 }
