@@ -23,19 +23,29 @@ import (
 
 // gather lets most responses to one block catch the next.
 func (n *node) gather(ctx context.Context, height uint64) {
-	if n.working.Load() == nil {
-		return // It does not know whom to expect.
+	if n.donor.Load() == nil {
+		return // It has a donor once it has its log.
 	}
-	began := time.Now()
-	least := order.TooFew
-	if n.workload.IsHeavy() {
-		least = order.Most
-	}
+	began, isWorking := time.Now(), n.working.Load() != nil
 	if _, far := n.log.Peers(); far == 0 {
-		n.log.AwaitTurnout(ctx, func() order.Turnout { return max(least, n.replica.Turnout(height-1, n.home.Settings.Self)) })
+		n.log.AwaitTurnout(ctx, func() order.Turnout { return n.turnout(height-1, isWorking) })
 	}
-	n.metrics.gatherSeconds.Observe(time.Since(began).Seconds())
-	n.outbox.Bring(n.replica.Forerunner.Take())
+	if isWorking {
+		n.metrics.gatherSeconds.Observe(time.Since(began).Seconds())
+		n.outbox.Bring(n.replica.Forerunner.Take())
+	}
+}
+
+// turnout takes most to have responded to a block, if this node is not to wait for them. One that is not at work does not know whom to expect.
+func (n *node) turnout(height uint64, isWorking bool) order.Turnout {
+	if !isWorking {
+		return order.Most
+	}
+	turnout := n.replica.Turnout(height, n.home.Settings.Self)
+	if n.workload.IsHeavy() {
+		return max(turnout, order.Most)
+	}
+	return turnout
 }
 
 func (n *node) onBlockMade() {
