@@ -116,6 +116,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [audits](audits.md) | A sealed period proves that a month is complete. A timesheet counts only the seats that did not agree. |
 | [api](api.md) | No reply is older than its request, and an ended question holds only what its proof covers. |
 | [access](access.md) | A token is a key on the log, and reads are signed, so that no node holds a secret that opens another. |
+| [stages-of-a-block](stages-of-a-block.md) | Proposers do not wait across regions, a failed first round takes one wave of votes, and consensus no longer copies a block. |
 | [statements](statements.md) | Keep free text with a few validators, and only its salted hash on the log. Erase by overwriting. Whoever holds a text copies it to a keeper that lacks it. |
 | [sharing](sharing.md) | Being named on a policy puts nothing in an application's lists. Workers and the agenda are shared among applications by time. |
 | [events](events.md) | Number events by the log, and deliver webhooks in a lane for each contract: 30,000 in 25 s. |
@@ -210,5 +211,4 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [one-offs](one-offs.md) | A question with no template has a contract to itself, which follows from its args and goes when it ends. Its quotes are sealed. |
 | [adjusters](adjusters.md) | A ruling is one more loss in the ledger. It takes all the time that its claim could have had, so a wrong date cannot have a loss paid twice. |
 | [hurricane tracks](tracks.md) | Validators agree on a storm's track once, and each policy measures from its own place. |
-| [the stages of a block](stages-of-a-block.md) | A trace at 400 shows what each stage of a block waits for. |
 | [retries](retries.md) | A retry is an ordinary claim under a key that names the old one. The ledger pays it once, and the hall keeps nothing for it. |
