@@ -57,7 +57,7 @@ In one place, one first round in twenty failed, and those heights took 8% more o
 - **A second round's proposer is asked too.** In virtual time, two in a row that are catching up cost 0.84 s, against 1.64 s.
 - **A stalled chunk is asked for sooner.** The wait was an eighth of a proposal's timeout, most of which is the allowance for gathering. It is now about 50 ms in one place, where it was 140.
 
-RESULTS
+These three have tests in virtual time. None has been measured by itself among 400.
 
 ## Reveals leave at the decision
 
@@ -77,6 +77,9 @@ The wait for halls is also bounded now, by 0.1 s more than the votes take. Befor
 
 ## What lost, or was not built
 
+- **The hall on threads of low priority,** with spare threads for the log. In alternating stretches of one run, 41 blocks were decided 129 ms after their making, and 46 others 146 ms after. But the former were also smaller, and the difference is within chance.
+  A second try lost a whole run: its fixed pool of threads deadlocked on the first checkpoint, whose jobs start jobs. Our short rehearsal of it had reached no checkpoint.
+- **Checking a proposer's offers in groups** took about a third off their signatures, in groups of 20, and makes each offer wait up to 2 ms. It was to be judged in that run, as were two roots for each lane, and asking for a chunk after only 15 ms. None is kept.
 - **A block that holds only a digest.** It would save one more copy and two hashes, about 1.5% of a validator. But the bytes would need their own ways to be fetched, proposed again and replayed.
 - **Choosing proposers among the last commit's signers** would pass over the slow for nothing. But a proposer chooses those signers, so liars could keep the turn among themselves.
 - **A stream for second rounds,** and **leaving a round with no tally at all.** By the trace, each would save under 7 ms of the mean block.
