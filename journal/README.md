@@ -198,6 +198,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [benching-the-honest](benching-the-honest.md) | A dissent that a model family shares weighs a twelfth, and marks fade while a validator is away. |
 | [steering-for-less](steering-for-less.md) | One passage a hearing, a split that is read only twice, raced comparisons, and calls that wait for stalled seats. |
 | [the-tail-of-machines](the-tail-of-machines.md) | The simulator has machines that lose time to their hosts. No threshold of steering shortened the p99 among them, and more spare seats made it worse. |
+| [seats-in-the-story](seats-in-the-story.md) | In a story the models are full. Cancel the calls that nobody needs, keep spare seats, and read moving pages again in place of outvoting them. |
 | [the-slowest-percent](the-slowest-percent.md) | Hints start a payout's count and a text's hearing early. Spare seats and third sites go where the waits are longest. |
 | [drawing-appeals-ahead](drawing-appeals-ahead.md) | An appeal is drawn from a seal that exists already, and its seats read while it is on its way to the log. What is left of the slowest 1%. |
 | [two-false-alarms](two-false-alarms.md) | The wrong answers and the results out of order, under overload, were mistakes of the grader and of the sharded checker. |
@@ -212,4 +213,5 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [one-offs](one-offs.md) | A question with no template has a contract to itself, which follows from its args and goes when it ends. Its quotes are sealed. |
 | [adjusters](adjusters.md) | A ruling is one more loss in the ledger. It takes all the time that its claim could have had, so a wrong date cannot have a loss paid twice. |
 | [hurricane tracks](tracks.md) | Validators agree on a storm's track once, and each policy measures from its own place. |
+| [transcripts](transcripts.md) | The log has 16 bytes for the pages behind a payout, and four validators keep the rest. A model's name is sealed once, and not with each vote. |
 | [retries](retries.md) | A retry is an ordinary claim under a key that names the old one. The ledger pays it once, and the hall keeps nothing for it. |
