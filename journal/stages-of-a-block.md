@@ -62,7 +62,8 @@ These three have tests in virtual time. None has been measured by itself among 4
 ## Reveals leave at the decision
 
 Seats now learn from a decided block that they may reveal, without their halls. At first those reveals left with the response, and so still missed the next block wherever the hall was slow.
-They now leave at once, and take along what would have gone in the leading batch, so a validator still sends at most two batches a block.
+They now leave at once, and take along what would have gone in the leading batch, so that a validator would send two batches a block. Among 400 it was 2.4, counting appeals, where it had been 1.9. That costs about 2% of a validator, by arithmetic.
+One whose last response was late probably sends a third at the first call. We left that, since its commitments might otherwise miss the block.
 A proposer that does not wait for halls still gives the short grace, which is enough for those reveals.
 
 The wait for halls is also bounded now, by 0.1 s more than the votes take. Before, a proposer with a quick hall waited up to 0.7 s for slower ones.
@@ -74,6 +75,24 @@ The wait for halls is also bounded now, by 0.1 s more than the votes take. Befor
 | Consensus is handed a block that gossip has decoded in place. | 10.1 to 6.5 MB of garbage a block. CPU of 45.3, 40.8 and 39.9 ms became 40.0, 37.4 and 36.3. | `BenchmarkCrowd/400_1.4MB`, three pairs by turns, without AVX-512 |
 | Only the first 80 of an appeal's draw work out its hearing ahead. | at most 1.2% of a validator | its share of the profile before |
 | A node polls no members while its nonces come back, or while its hall lags. | about 100 answers a second from each node in regions | reckoned from the profile before |
+
+## All of it among 400
+
+These are two runs of `peak` in one place, on different machines. The later also had early reveals, a cheaper hall and other changes, so no row is the gain of this work alone. The first five rows are means over the story.
+
+| | before | after | aim |
+|---|---|---|---|
+| a block, s | 0.33 | 0.27 | |
+| the worst five seconds' mean block, s | 0.82 | 0.41 | |
+| a batch, from sending to applying, s | 0.51 | 0.38 | |
+| times a second that a node flooded votes | 0.14 | 0.03 | |
+| failed rounds a second | 0.09 | 0.22 | |
+| the step, s | 0.51 | 0.25 | 0.2 |
+| the gain | 0.68 | 0.64 | under 0.5 |
+| the p99, s | 26.8 | 24.1 | 17 |
+
+Other runs before had 0.15 to 0.2 failed rounds a second. The step is timed by reveals, which no longer wait for halls, so it flatters what other records take.
+**The gain is still too high in one place,** since proposers there still wait for halls that are light. We kept that because it makes fewer blocks, and processors are what is short.
 
 ## What lost, or was not built
 
