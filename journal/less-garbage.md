@@ -57,8 +57,25 @@ A slack of 3 ms halved the thread's time again, but a blocked processor would th
 which [costs about 3 ms a megabyte](cost-of-a-page.md#the-heap). A node now frees what lies over 32 MB behind in its records, or 64 files behind in its log, and the next write gets those pages.
 On a machine whose pages have all been used, that costs 0.04 ms a megabyte, and gains nothing but room.
 
+## At 400
+
+One later run had all of this, with that day's other work on the log, the hall and the seats. Its machines were others, so only the rows on writing and on the hall's goroutine can be put down to this page.
+
+| | two runs before | after |
+|---|---|---|
+| writing records and blocks to files, as a share of the CPU | 1.6%, 1.9% | 0.9% |
+| taking a checkpoint, on the hall's own goroutine | 1.4%, 1.4% | 0.2%, and a wait for 1.0% more on other cores |
+| the collector, its barriers, and allocating | 23%, 17% | 18% |
+| allocated in a second, MB | 119, 123 | 107 |
+| a validator's cores | 1.03, 1.17 | 1.04 |
+
+**Collapsing pages took 0.47% there, and we do not know why.** Here it takes under a millisecond once the pages are huge. Nor did we check that the code was in huge pages on those machines.
+Each page is now collapsed only once, and one that fails is tried again ever more seldom.
+
 ## What failed, and wrong guesses
 
+- **A private copy of the code in huge pages,** for kernels that cannot collapse a file, took 1.01 of the CPU in both runs. The ten validators shared four cores, so they probably lost as much by no longer sharing the code in the caches.
+  We did not check that the copies got huge pages. It might still pay for a validator that has a machine to itself.
 - **A profile-guided build,** from the profiles at 400, took 1.01 of the CPU in both runs, and made 29% more allocations. An earlier trial had the same result.
 - **That the runtime breaks up the heap's huge pages** as it gives memory back. It does, but only a twentieth of them, so we leave those to the kernel.
 - **That the collector mostly waits for the page tables of its own metadata.** Huge pages for that gained only 5% of a collection. It waits for the mark bits themselves, once for each pointer.
