@@ -94,10 +94,11 @@ func TestSpareSeatsThatAreLostAreMadeGood(t *testing.T) {
 	}
 }
 
-func TestOnlyALongQueueInTheModelsTakesAwaySpareSeats(t *testing.T) {
+func TestTheLongerTheModelsQueuesTheFewerSeatsAreSpare(t *testing.T) {
 	t.Parallel()
-	seats := func(backlog time.Duration) int {
+	seats := func(backlog time.Duration, hints bool) int {
 		c := newTimedCrowd(t, "over-48", `{"hours": 53}`)
+		c.hints = hints
 		c.tamper = func(b *hall.Block) {
 			for _, batch := range b.Batches {
 				for i := range batch.Health {
@@ -107,7 +108,11 @@ func TestOnlyALongQueueInTheModelsTakesAwaySpareSeats(t *testing.T) {
 		}
 		return len(c.end(c.ask("over-48", "queued")).Outcome().Hearing.Seats)
 	}
-	if none, short, long := seats(0), seats(300*time.Millisecond), seats(2*time.Second); short != none || long >= none {
-		t.Errorf("a payout had %d seats with no queue, %d with a short one, and %d with a long one", none, short, long)
+	const short, long = 300 * time.Millisecond, 2 * time.Second
+	if usual, fewer := seats(0, true), seats(short, true); fewer >= usual {
+		t.Errorf("a payout that was called on a hint had %d seats with no queue, and %d with a short one", usual, fewer)
+	}
+	if usual, same, fewer := seats(0, false), seats(short, false), seats(long, false); same != usual || fewer >= usual {
+		t.Errorf("one that was called later had %d seats with no queue, %d with a short one, and %d with a long one", usual, same, fewer)
 	}
 }

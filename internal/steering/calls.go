@@ -97,7 +97,7 @@ const (
 // followsHint reports whether a call is the prompt one for a payout on a quiet contract. Its thirty seats' third sites
 // would save about as much time as the third sites of five seats save elsewhere.
 func (s *Steering) followsHint(v *survey, seats int, q *kernel.Question) bool {
-	isPrompt := v.Paying().Len() > 0 && v.count[answered] == 0 && seats > 2*v.Seats()
+	isPrompt := v.Seats() > 0 && isOnTime(v) && seats > 2*v.Seats()
 	return isPrompt && s.k.Docket(q) <= s.settings.BusyDocket && s.readsQuickly(v)
 }
 

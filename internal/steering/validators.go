@@ -157,7 +157,7 @@ func (s *Steering) dark() bool { return 5*s.is.Present < 2*s.k.Roster().Size() }
 // pressed reports whether most models have a queue.
 func (s *Steering) pressed() bool { return s.is.Pressure > s.is.Step.Usual/4 }
 
-// overworked reports whether that queue is so long that a spare seat would cost the others more than it saves.
+// overworked reports whether that queue is so long that any spare seat would cost the others more than it saves.
 // Calls come a block at a time, so a model that is only nearly full has a short one.
 func (s *Steering) overworked() bool { return s.pressed() && s.is.Pressure > s.slowestReading()/4 }
 
