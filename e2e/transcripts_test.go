@@ -33,6 +33,37 @@ func (l lab) exported(node int, id string, changed ...string) (d *dossier.Dossie
 	return d
 }
 
+// awaitCopies waits until a transcript is in a folder of the right number of validators.
+func (l lab) awaitCopies(folder, digest string, isRight func(int) bool) {
+	l.Helper()
+	for deadline := time.Now().Add(patience); ; time.Sleep(200 * time.Millisecond) {
+		copies := 0
+		for _, n := range l.Cluster.Nodes {
+			found, _ := filepath.Glob(filepath.Join(n.Home.TranscriptsDir(), folder, "*", digest))
+			copies += len(found)
+		}
+		if isRight(copies) {
+			return
+		} else if time.Now().After(deadline) {
+			l.Fatalf("it has %d copies", copies)
+		}
+	}
+}
+
+func TestAPayoutsPagesFollowItIntoTheArchive(t *testing.T) {
+	sideBySide(t)
+	l := lab{t, startWith(t, dev.Options{Validators: 4, AppealWindow: time.Second, Archive: t.TempDir(), Keep: 2 * time.Second}), t.Context()}
+	l.insurePort("port_closure", "kessa")
+	l.report(closure("kessa", "squall", 60))
+	paid := l.ask("kessa", "squall")
+	l.wait(paid, client.UntilFinal)
+	digest := l.exported(0, paid).Transcripts[0].Digest
+	l.awaitCopies("*", digest, func(n int) bool { return n == 0 })
+	if l.exported(1, paid).Transcripts[0].Shown == nil {
+		t.Error("it has left every disk, and is not in the archive")
+	}
+}
+
 func TestAPayoutsExportHasItsModelsAndPages(t *testing.T) {
 	sideBySide(t)
 	l := lab{t, startWith(t, dev.Options{Validators: 7, AppealWindow: time.Second}), t.Context()}
@@ -64,17 +95,7 @@ func TestAPayoutsExportHasItsModelsAndPages(t *testing.T) {
 		}
 	}
 
-	deadline := time.Now().Add(patience)
-	for digest, copies := d.Transcripts[i].Digest, 0; copies < certificate.TranscriptCopies; time.Sleep(200 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("it has only %d copies", copies)
-		}
-		copies = 0
-		for _, n := range l.Cluster.Nodes {
-			found, _ := filepath.Glob(filepath.Join(n.Home.TranscriptsDir(), "kept", "*", digest))
-			copies += len(found)
-		}
-	}
+	l.awaitCopies("kept", d.Transcripts[i].Digest, func(n int) bool { return n >= certificate.TranscriptCopies })
 	l.Cluster.Nodes[quoting.Validator].Kill()
 	for node := range l.Cluster.Nodes {
 		if node != quoting.Validator && l.exported(node, paid).Transcripts[i].Shown == nil {

@@ -22,9 +22,11 @@ the page, nor the prompt, nor the name of the model. [docs/EXPORTS.md](../docs/E
 At the peak, each of 400 validators has a share of 6 questions a second. So 8 real validators ran `peak` at 50 a second, with its story, which gives each as much of this work.
 
 - **Processor:** all functions that have to do with transcripts took about 0.05 s of one validator's 40 s profile, or 0.13% of a core. That is only five samples.
-  `BenchmarkACopy` takes 0.15 ms to write one of 10 kB, and a validator wrote about 7 a second. It has not been profiled among 400, where each also looks through fifty times as many notices.
+  `BenchmarkACopy` takes 0.15 ms to write one of 10 kB, and a validator wrote about 7 a second. It has not been profiled among 400.
+  There each also looks through every notice and ending. In a replay of the peak that took 0.4 µs a question, or 0.1% of a core.
+- **Log:** `BenchmarkBudgetOfAClaim` gives 606 bytes a question, and 603.5 if seats give no digests. A replica allocates the same either way.
 - **Disk:** 3,406 questions left 844 transcripts, in four copies each. That is 25 kB a second for a validator at the peak. Real articles are perhaps three times as long.
-- **Coverage:** in a second run, the seat whose passages are shown had given a digest in all 343 hearings that paid, and in all 162 on appeals. A question had 0.26 digests, so 4 bytes of the log's 600.
+- **Coverage:** in a second run, the seat whose passages are shown had given a digest in all 343 hearings that paid, and in all 162 on appeals.
 
 ## Not done
 

@@ -17,7 +17,7 @@ type Citation struct {
 // Citations yields those whose transcripts are worth keeping: all of a question that has had an award or an appeal.
 func (q *Question) Citations() iter.Seq[Citation] {
 	return func(yield func(Citation) bool) {
-		matters := len(q.Appeals) > 0
+		matters := q.Paid > 0 || len(q.Appeals) > 0
 		for i := range q.Rounds {
 			matters = matters || q.Rounds[i].Ruling.Award > 0
 		}
