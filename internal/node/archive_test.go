@@ -269,6 +269,6 @@ func TestARecoveryFromABackupKeepsTheArchiveButNotWhatItGaveUp(t *testing.T) {
 // archiveFolder outlasts the validators.
 func (n *network) archiveFolder() string {
 	dir := filepath.Join(n.options.Dir, "archive")
-	n.must(os.Mkdir(dir, 0o700))
+	n.must(os.MkdirAll(dir, 0o700))
 	return dir
 }

@@ -16,9 +16,13 @@ import (
 
 const (
 	scrubHaste = 10 * time.Second // of work at full speed after a start, which is all of a small store, even on a busy machine
-	scrubRest  = 100              // times as long as it has worked, from then on
 	scrubNap   = time.Second      // the longest rest, since time in which the process stood still looks like work
 	scrubPause = 10 * time.Minute // between two passes over everything
+
+	// From then on it takes a share of one core. That is scrubAResult for each new result, which is about twice what one
+	// costs, so it reads history faster than that grows. At the peak the share is 3%.
+	leastScrubShare, mostScrubShare = 0.01, 0.1
+	scrubAResult                    = 15 * time.Microsecond
 
 	// rebuildBackoff is waited for each damaged copy but the first, so that a disk
 	// that spoils all it is given does not keep the peers busy.
@@ -28,11 +32,11 @@ const (
 // scrub reads all the data over and over, so that damage is found while the peers
 // can still repair it, and not when a result is wanted.
 func (n *node) scrub(ctx context.Context) error {
-	worked, began := -scrubHaste, time.Now()
+	worked, began, growth := -scrubHaste, time.Now(), growth{ended: n.replica.EndedCount(), since: time.Now()}
 	rest := func(ctx context.Context) error {
 		worked += time.Since(began)
 		if worked > time.Millisecond {
-			sleep(ctx, restAfter(worked))
+			sleep(ctx, restAfter(worked, growth.rate(n.replica.EndedCount(), time.Now())))
 			worked = 0
 		}
 		began = time.Now()
@@ -86,7 +90,26 @@ func (n *node) followSuspicions(ctx context.Context) error {
 	}
 }
 
-func restAfter(worked time.Duration) time.Duration { return min(scrubRest*worked, scrubNap) }
+func restAfter(worked time.Duration, resultsASecond float64) time.Duration {
+	share := min(max(resultsASecond*scrubAResult.Seconds(), leastScrubShare), mostScrubShare)
+	return min(time.Duration(float64(worked)/share), scrubNap)
+}
+
+// A growth measures how fast results are added.
+type growth struct {
+	ended     uint64
+	since     time.Time
+	perSecond float64
+}
+
+// rate returns the results a second, over the last few seconds.
+func (g *growth) rate(ended uint64, now time.Time) float64 {
+	const window = 10 * time.Second
+	if elapsed := now.Sub(g.since); elapsed >= window {
+		*g = growth{ended, now, float64(ended-g.ended) / elapsed.Seconds()}
+	}
+	return g.perSecond
+}
 
 // startOver marks a damaged database, and runs this program again in the same
 // process. Nothing less would be rid of a database that has failed while open, or

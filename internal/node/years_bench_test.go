@@ -16,24 +16,32 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/lab/dev"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/store"
 	"github.com/tallyhall/tallyhall/internal/store/archive"
 )
 
-// Four real validators with a long history are backed up, scrubbed, given an archive, and wiped. It uses up the networks in -aged-dir.
+// These run four real validators with a long history. With -aged-dir they share their networks, which keep an archive once they have one.
 //
-//	CGO_ENABLED=0 go test ./internal/node -run - -bench Years -timeout 2h -aged 10000000 -aged-records
-func BenchmarkYears(b *testing.B) {
+//	CGO_ENABLED=0 go test ./internal/node -run - -bench Years -benchtime 1x -timeout 2h -aged-records
+func BenchmarkYearsOfBackups(b *testing.B) {
+	atBothAges(b, (*aged).measureBackups, (*aged).measureScrub)
+}
+
+func BenchmarkYearsWithNoArchive(b *testing.B) { atBothAges(b, (*aged).measureRejoining) }
+
+func BenchmarkYearsInAnArchive(b *testing.B) {
+	atBothAges(b, (*aged).measureArchiving, (*aged).measureRejoining, (*aged).measureRejoining, (*aged).measureRejoining)
+}
+
+func atBothAges(b *testing.B, measures ...func(*aged)) {
 	for _, results := range []uint64{*agedResults / 10, *agedResults} {
 		b.Run(fmt.Sprint(results), func(b *testing.B) {
 			n := newAged(b, results)
-			n.measureBackups()
-			n.measureScrub()
-			n.measureArchiving()
-			for range 3 {
-				n.measureRejoining()
+			for _, measure := range measures {
+				measure(n)
 			}
 		})
 	}
@@ -162,4 +170,27 @@ func (n *aged) readOld(v int) int {
 	const busyEvery = 20
 	status, _ := n.request(v, "/v1/questions/"+client.QuestionID(n.Info.App, fmt.Sprint("old-", busyEvery*(1+rand.N(n.history/busyEvery)))), "", "")
 	return status
+}
+
+// A validator is killed just before its next checkpoint, so that it has the most to replay, and is away for 20 s. Like a loss of power,
+// that loses all that the store has not synced. The questions are those of the peak, but four validators call far fewer seats than 400.
+func BenchmarkCatchingUpAtThePeak(b *testing.B) {
+	const peak, away = 2000, 20 * time.Second
+	n := newAged(b, 100_000, func(o *dev.Options) { o.CheckpointEvery = time.Minute })
+	ctx, stop := context.WithCancel(n.ctx)
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stop()
+	load.Go(func() { n.claimUntil(ctx, peak) })
+	for _, victim := range n.Cluster.Nodes[1:] {
+		size := n.gauge(victim.Index, "checkpoint_bytes")
+		n.await("a checkpoint", func() bool { time.Sleep(time.Second); return n.gauge(victim.Index, "checkpoint_bytes") != size })
+		began, ended := time.Now(), n.status(0).Ended
+		time.Sleep(n.options.CheckpointEvery * 9 / 10)
+		victim.Kill()
+		time.Sleep(away)
+		restarted := time.Now()
+		n.must(errors.Join(victim.Start(), victim.WaitReady(n.ctx)))
+		n.report("at %.0f results a second, it caught up in %.1f s", float64(n.status(0).Ended-ended)/since(began), since(restarted))
+	}
 }

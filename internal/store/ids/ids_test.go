@@ -80,7 +80,7 @@ func (x *Index) holds(t *testing.T) {
 }
 
 func TestALargeIndexHasFewTablesAndIsSmall(t *testing.T) {
-	const results, mostBytes = 50_000, 37
+	const results, mostBytes = 50_000, 36
 	x := open(t, vfs.NewMem(), "ids", 0)
 	defer x.Close()
 	x.least = 100

@@ -23,8 +23,8 @@ const (
 	keyBytes    = 16
 	entryBytes  = keyBytes + len(Value{})
 	pageEntries = 60
-	// meanEntries leaves some room, so that most lookups end within the two pages that they read at once. An id takes 36 bytes.
-	meanEntries = 57
+	// meanEntries leaves some room, so that most lookups end within the two pages that they read at once. An id takes 34.7 bytes.
+	meanEntries = 59
 
 	countAt, sumAt = pageEntries * entryBytes, pageBytes - 4
 	streamBytes    = 256 << 10
