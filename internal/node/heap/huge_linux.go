@@ -12,11 +12,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const hugePage = 2 << 20
+const (
+	hugePage = 2 << 20
+	// A mapping of over mostTables bytes is the heap, whose pages [prepare] has made huge.
+	mostTables = 256 << 20
+)
 
 // keepHuge has the kernel turn small pages into huge ones, until ctx ends. A node runs through megabytes of code for each block, and in
 // small pages that takes a twentieth more time. Nor can [prepare] reach the runtime's own tables, which the collector reads for
-// every pointer. And each page that the runtime gives back breaks up a huge one. journal/less-garbage.md has the gains.
+// every pointer. journal/less-garbage.md has the gains.
 func keepHuge(ctx context.Context) {
 	const every = 15 * time.Second
 	if !canCollapse() {
@@ -25,7 +29,9 @@ func keepHuge(ctx context.Context) {
 	for tick := time.Tick(every); ; {
 		select {
 		case <-tick:
-			collapseAll()
+			for _, at := range worthCollapsing() {
+				advise(at, hugePage, unix.MADV_COLLAPSE) // It changes no byte, so the memory may be in use, or gone. One that fails is tried again.
+			}
 		case <-ctx.Done():
 			return
 		}
@@ -37,25 +43,27 @@ func canCollapse() bool {
 	return advise(0, 0, unix.MADV_COLLAPSE) && !settingHas("/sys/kernel/mm/transparent_hugepage/enabled", "[never]")
 }
 
-// collapseAll changes no byte, so it may meet memory that is in use, or that has been unmapped since the list was read.
-func collapseAll() {
+// worthCollapsing returns where each huge page would begin. Some may be huge already.
+func worthCollapsing() (starts []uintptr) {
 	pagemap, err := os.Open("/proc/self/pagemap")
 	if err != nil {
-		return
+		return nil
 	}
 	defer pagemap.Close()
 	program, _ := os.Readlink("/proc/self/exe")
 	for _, m := range mappings() {
 		isProgram := m.inode != 0 && m.path == program && m.access != "rw-p" // its code and constants
-		if !isProgram && (m.access != "rw-p" || m.inode != 0) {
+		isTables := m.inode == 0 && m.access == "rw-p" && m.to-m.from <= mostTables
+		if !isProgram && !isTables {
 			continue
 		}
 		for at := (m.from + hugePage - 1) &^ (hugePage - 1); at+hugePage <= m.to; at += hugePage {
 			if isProgram || isWellUsed(pagemap, at) {
-				advise(at, hugePage, unix.MADV_COLLAPSE)
+				starts = append(starts, at)
 			}
 		}
 	}
+	return starts
 }
 
 type mapping struct {
