@@ -1,7 +1,7 @@
 # An archive that nobody need trust
 
 **The problem.** Insurers keep claim files for six years. A validator kept every result, at 400 bytes or more, and dropped the votes after 30 days. A wiped node copied all history before it voted, at 48 s a million.
-The aims, with 30 million results: 32 bytes of disk for an archived question, costs within 1.2 times those with 100,000, flat memory, and a vote within two minutes of a wipe.
+The aims, with ten million results or more: at most 40 bytes of disk for an archived question, flat memory, and a vote within two minutes of a wipe.
 
 ## The choices
 
@@ -15,16 +15,8 @@ To seal the packs would have cost every network CPU, with an archive or without,
 
 **Copy early, and drop late.** If packs were copied only once old, a wiped node would get a week of history from its peers. Now it gets at most one pack's.
 
-**A repeated key, in 46 bits.** The hall must tell a repeat from a reused key, and 32 bytes leave no room for a digest beside the id.
-
-| option | why not |
-|---|---|
-| ask the archive | it would hold up blocks |
-| a short hash | an asker could grind two requests with one hash, and a lying carrier get it a sealed receipt for the second |
-| no receipt for old repeats | the SDKs demand one |
-| **a MAC under each node's own secret** | chosen: it can only be guessed at, and no rule changes. A wiped node must then read whole digests, 56 bytes an id, from the archive and not from a peer |
-
-An entry grew from 24 bytes to 28, and pages went from 89% full to 96%, so an id takes 29.3 bytes where it took 27. Nodes with no archive pay that too, or they could not turn one on later.
+**A repeated key is told by a tag in the index of ids,** since to ask the archive would hold up blocks. The first version's tag was a MAC under each node's own secret, in an entry of 28 bytes, and packs held every id and request for a wiped node to read.
+That made [ST-73](bugs/ST-73-a-lost-pack-blocks-every-rejoin.md). The tag is now sealed, in an entry of 34 bytes, and packs hold no ids ([leaping](leaping.md)). Nodes with no archive pay for it too, or they could not turn one on later.
 
 **Lists.** A key for each result takes about 10 bytes. A filter for each pack takes 2, but a lookup would try millions of them. A chain through the packs needs a read for each link.
 So the disk has one row for each contract, with two bytes for each pack that has results of it, and a lookup halves those. That needs ranks to rise from pack to pack. We had guessed that they do, but an undetermined question
@@ -34,7 +26,7 @@ can give up its position early. Those keys stay on the disk.
 
 **minio-go** adds 3.4 MB to a program of 110. We tried no other library.
 
-## What failed
+## What failed, in the first version
 
 - After a recovery from a backup, wiped nodes took packs from above the only checkpoint that was left, and waited for ever. They now ask a donor for its checkpoint's sealed label first, and stay below it.
 - The first rejoin took 160 s, and 215 s of CPU: 32% for the sum of ids, 21% for Pebble's compactions of 28 million appends, and 18% for merging tables two at a time. Lists are now gathered in memory, and tables merged sixteen at a time.
@@ -43,7 +35,11 @@ can give up its position early. Those keys stay on the disk.
 
 ## Measured
 
-`BenchmarkArchive`: two networks of four real validators, with `GOMAXPROCS=4`, a folder each, and 500 claims a second. The old results are spread evenly over a million policies, which is hard on the lists.
+[Leaping](leaping.md#measured) has the disk that a result keeps, and the time from a wipe to a vote.
+
+### The first version, which read the ids from the packs
+
+`BenchmarkArchive`, which is deleted, had two networks of four real validators, with `GOMAXPROCS=4`, a folder each, and 500 claims a second. The old results are spread evenly over a million policies, which is hard on the lists.
 The machine had three to five times as much work as its 32 cores. The histories were made before the last change to the votes' format, so the runs had the hall of that time.
 
 | | 100,000 results | 30 million | ratio |
@@ -61,8 +57,7 @@ The test that kills validators and SeaweedFS passes with its 30 s of faults, und
 
 ## Left
 
-- A rejoin still grows with the number of ids. The floor is their sum, at about 2 µs each. A year of the peak would take most of a day on four cores; restoring a backup is the quick way there.
+- Each policy that has archived claims keeps a row of about 25 bytes, and each holder who has asked one of about 70. So a book in which most policies have one claim keeps more than 40 bytes for each.
 - A newcomer whose archive has no marks that it can trust copies all history from peers.
-- If the only archive loses a pack, no wiped node can rejoin. Peers have every id, but their tags are of no use under another secret.
 - Nodes do not repair a dropped pack from each other's archives. An operator copies the file.
 - An index that outgrows the page cache was not measured, nor any distant bucket.

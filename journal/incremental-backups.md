@@ -35,7 +35,16 @@ That is about 1.5% more CPU for a validator, while a pass is under way. A pass o
 
 ## Measured
 
-MEASURED
+`BenchmarkYearsOfBackups` has four real validators on four cores, which other work kept more than full. Their made-up history has vote records, and lies in memory. The node that is backed up is running.
+
+| | 1 million results | 10 million |
+|---|---|---|
+| the first backup into a folder | 31 s, 277 MB | 739 s, 2.8 GB |
+| each later one, after 10,000 more claims | 1.3, 2.0 and 2.3 s | 5.4, 2.9 and 3.6 s |
+| a scrub, for each result | 7.4 µs | 7.6 µs |
+
+The larger ran while the machine was two or three times as busy, as its first backup shows. So the later ones do not say exactly how much still grows with history, but that is at most a few seconds for ten million.
+The first backup is dear, at 30 to 70 µs a result, and nearly all of that is its check.
 
 ## Left
 
