@@ -91,7 +91,7 @@ These are two runs of `peak` in one place, on different machines. The later also
 | the gain | 0.68 | 0.64 | under 0.5 |
 | the p99, s | 26.8 | 24.1 | 17 |
 
-Other runs before had 0.15 to 0.2 failed rounds a second. The step is timed by reveals, which no longer wait for halls, so it flatters what other records take.
+The later run left only drafts of its parts, so its validators were not compared. Other runs before had 0.15 to 0.2 failed rounds a second. The step is timed by reveals, which no longer wait for halls, so it flatters what other records take.
 **The gain is still too high in one place,** since proposers there still wait for halls that are light. We kept that because it makes fewer blocks, and processors are what is short.
 
 ## What lost, or was not built
