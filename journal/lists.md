@@ -43,17 +43,42 @@ A contract may name 2,048 applications, and a row for each would cost far more t
 
 ## Measured
 
-`BenchmarkLists` has two networks of four real validators, with 1 and 10 million results. It asks each for the first page of 57 lists, five times by turns.
+`BenchmarkLists` has two networks of four real validators, with 1 and 10 million made-up results on their own disks. It asks each for the first page of 57 lists, five times by turns, on a busy machine.
+Nearly all of the time is the wait for the log, which on an idle network is 110 or 200 ms by chance. So these figures bound the work, and do not show it.
+
+| request | 1 million: median, worst | 10 million |
+|---|---|---|
+| a list that reads nothing, for comparison | 120, 213 ms | 194, 197 ms |
+| a small application's ten claims | 195, 198 | 123, 131 |
+| `status=undetermined` | 213, 214 | 202, 213 |
+| a holder's `key` | 194, 204 | 114, 211 |
+| the total of half of all results | 111, 114 | 198, 204 |
+| the same from a date on | 208, 218 | 211, 222 |
+| a limited token's ten claims | 217, 286 | 203, 224 |
+| a search | 119, 121 | 196, 203 |
+| the slowest list: a total of `to_retry`, which gives a cursor | 215, 324 | 323, 428 |
+| the start of an audit, which waits for a seal | 423, 527 | 523, 527 |
+
+No median doubled. Only the audit passed 0.5 s, by the same at both sizes. An earlier run had 651 ms for `to_retry`, when a total read 5,000 claims before it looked at the time, and 420 ms for a search, which waited for the log three times.
+
+| cost | |
+|---|---|
+| disk, at 10 million | 1.9 bytes a result: 1.35 for the tree, and 0.57 for the keys of the twentieth that holders asked. A holder's key thus takes 11 bytes |
+| storing a result, by `BenchmarkBudgetOfAResult` | 0.26 to 0.33 µs more, of about 200 that a question costs a node, and no allocation |
+
+Not measured: lists over results that are in an archive, the building of the tree for an upgraded store, and a network with thousands of applications.
 
 ## What went wrong
 
 - The first generator ran `recover` after it had written the history, and that checks every result: 3.5 minutes for a million. It now recovers on a hundred results, and puts the long history in afterward.
-- A check of a change's policies passed an empty reader to mean "all contracts". With the owners' index it would have seen only public ones. The compiler showed it, and no test had to.
+- A check of a change's policies passed an empty reader to mean "all contracts". With the owners' index it would have seen only public ones.
 
 ## Left
 
 - A total on one contract, or for a token that is limited to a prefix, reads each claim that it counts. Giving busy contracts classes of their own would cure the first.
 - A reader who may see some of a large payer's contracts passes over all of that payer's claims. One public policy is enough for that.
+- `/v1/history` still pages through everybody's results, and a search for part of a contract's id through all of its reader's policies.
+- A network in which holders ask most questions would pass 40 bytes of disk a result.
 - A total that filters by windows gives no cursor among open questions.
 - While a contract is in quarantine, totals of its owner's open questions read them one by one, since any of them may count as parked.
 - A question's other filters cannot use the index of a contract, unless they leave at most 1,000 results of that owner.

@@ -18,7 +18,27 @@ The last was not planned. The first profile after the other three had 20 of 58 �
 
 What is read ahead is dropped when its row is loaded, and no row changes otherwise. The test of restarts runs a hall that reads nothing ahead beside replicas that do.
 
+## Measured
+
+`BenchmarkWindows` runs two replicas in one process, by turns, at 2,000 questions a block. One has a window of 5 s. The other has two million open, and the system forgets its shelf's files before each block.
+Each figure is in µs a question, and spans six turns. The machine was busy, and more so for the first row, so the thread's own time is the fairer column.
+
+| | deciding, by the clock | its own thread's time | rehearsing, by the clock |
+|---|---|---|---|
+| two million open, without the changes above | 318 to 509 | 204 to 250 | 15 to 34 |
+| two million open, with them | 40 to 59 | 35 to 53 | 63 to 100 |
+| a window of 5 s | 21 to 30 | 19 to 27 | 6 to 27 |
+
+So the serial time fell from ten times that of a short window to 1.8 times, where the aim was 1.3. The changes were not timed apart, but for the last, whose 20 µs are from a profile.
+This benchmark has few votes and no signatures to check, so its short window is as cheap as one can be. A node that is behind has no time to rehearse, and then waits for that column too.
+
+What is left is writing. By a profile with 160,000 open, the 16 µs between the two were 5 for about 14 changed rows, 3 for encoding questions, dockets and contracts, 1 for the classes' sums, and the rest for memory and for hearings that are no longer shared once decoded.
+To go lower, the shelf's changes would have to be applied beside the hall.
+
 ## The limits that 14 million would meet
 
 - **The filter was dropped** at 16.8 million keys, which is 8 million questions, and each new id then cost a read of the disk. It now grows to 256 MB, and only lets more through after that. Its keys are counted before it is built, since a list of their hashes took four times its size.
 - **Summing a checkpoint's changes** reads each row that they replace, and did so one at a time. An ended question's id lies at a random place in a table of 600 MB. There is now one reader for each 512 MB of shelf. Small shelves keep one, since all nodes sum at the same moment.
+- **A donor gave up after an hour.** It now also allows a second for each megabyte that it has to send.
+
+None of these was run at 14 million.
