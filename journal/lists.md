@@ -66,6 +66,9 @@ No median doubled. Only the audit passed 0.5 s, by the same at both sizes. An ea
 | disk, at 10 million | 1.9 bytes a result: 1.35 for the tree, and 0.57 for the keys of the twentieth that holders asked. A holder's key thus takes 11 bytes |
 | storing a result, by `BenchmarkBudgetOfAResult` | 0.26 to 0.33 µs more, of about 200 that a question costs a node, and no allocation |
 
+With questions open, the run of [long windows](long-windows.md) asked for 19 lists, three times each, at 2,500 questions a second. With 200,000 open, 18 had medians of 0.20 to 0.35 s.
+With two million, and the machine full, 17 had 0.20 to 0.43 s, and the worst of those took 0.91 s. `disputed=true` took 0.6 to 1.4 s, where it had been unfinished after 13. A search among 80,000 policies took 0.8 to 1.4 s, and then 0.9 to 4.4.
+
 Not measured: lists over results that are in an archive, the building of the tree for an upgraded store, and a network with thousands of applications.
 
 ## What went wrong
