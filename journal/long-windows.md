@@ -38,12 +38,12 @@ Each row spans periods of 30 s. For the last, the system forgot one validator's 
 | | ended a second | serial µs a question | CPU µs a question | p99 wait for acceptance |
 |---|---|---|---|---|
 | a window of 5 s | 2,493 to 2,508 | 77 to 88 | 256 to 330 | 0.8 s |
-| filling, up to two million | | 64 to 88 | | 0.8 to 1.3 s |
+| filling, up to two million | | 64 to 88 | | 0.7 to 1.3 s |
 | two million, ending | 2,330 to 2,506 | 158 to 215 | 472 to 620 | 2.1 to 6.4 s |
 | the same, with a cold shelf | 2,457 to 2,495 | 183 and 242 | 545 and 627 | 2.1 and 2.6 s |
 
 It kept up for two minutes, but the machine was then full. The waits were still rising, a node was four blocks behind, and the last minute had 5,900 answers of 503. So the run does not show that it would have held for an hour.
-The serial time is 2.2 to 2.9 times that of a short window. We did not trace why that is worse than in one process. Our guess is that a block among four validators on one machine is decided before its rehearsal ends, so that the hall waits for the reading after all.
+The serial time is 1.9 to 2.9 times that of a short window. We did not trace why that is worse than in one process. Our guess is that a block among four validators on one machine is decided before its rehearsal ends, so that the hall waits for the reading after all.
 Reading one block further ahead, while the hall is idle, would then cure it. The store took 2.0 GB.
 
 What is left besides is writing. By a profile with 160,000 open, the 16 µs between the two were 5 for about 14 changed rows, 3 for encoding questions, dockets and contracts, 1 for the classes' sums, and the rest for memory and for hearings that are no longer shared once decoded.
