@@ -49,8 +49,8 @@ No bar moved.
 | before | 2 | 20.0 | 17.3 | 48.5 | 42.6 |
 | calls are cancelled | 2 | 18.8 | 17.8 | 52.2 | 45.9 |
 | and the budget is frugal later, and a short queue takes away nothing | 2 | 18.8 | 17.9 | 52.5 | 46.0 |
-| that, and lost spare seats are made good | 2 | 18.6 | 17.8 | 52.2 | 46.1 |
-| that row's base, and quiet payouts are lean, and large calls seldom read a third site | 2 | 19.2 | 18.0 | 50.2 | 43.4 |
+| the third row, and lost spare seats are made good | 2 | 18.6 | 17.8 | 52.2 | 46.1 |
+| the third row, and quiet payouts are lean, and large calls seldom read a third site | 2 | 19.2 | 18.0 | 50.2 | 43.4 |
 | | | | | | |
 | before, once seats [revealed ahead](revealing-ahead.md) of their halls | 1, 2 | 20.0, 19.4 | 17.6, 17.2 | 48.3, 48.6 | 43.0, 42.5 |
 | **all those, with the longer deadline, and texts that grow with their subjects** | 1, 2 | 18.7, 18.0 | 17.9, 17.6 | 50.6, 50.2 | 44.1, 43.6 |
@@ -72,7 +72,7 @@ The call is billed for its prompt, by estimate. It still counts as a page. The f
 Our first version always waited longer, and `TestPastFailures/silent-liars-use-every-second-1105` failed: each of five readings took 20 s in place of 12. So it now holds only while few seats miss their hearings.
 
 **Reading again sooner.** A divided count was read again only if most seats saw their own sites out of step. But if the same pages have just passed a sure count, that is as good a sign. Such a claim now takes about 73 seats, and no longer than before.
-The last two rows did that for appeals too. A story in the hall's tests showed that this spends one of a payout's three rounds whenever its appeal is divided, so it is now only for first hearings.
+The last two rows did that for appeals too. A story in the hall's tests showed that this spends one of a payout's three rounds whenever its appeal is divided, so it is now only for first hearings, and only while few seats miss.
 
 ## What lost
 
@@ -95,6 +95,36 @@ These are on seed 2. Each is against a run that differed in nothing else, unless
 - **We kept trying to buy the tail with more calls.** Near full models, 1% more calls adds about 0.1 s to every hearing. All that gained took calls away, or freed their slots.
 - **We thought that an appeal waits for its models.** Spare seats serve it better than racing does, since they also cover for halls that lag.
 - **We thought that reading two sites would free a third of the slots.** Once the third call is cancelled, it frees about a tenth.
+
+## Among many laggards
+
+A real run on busy hosts then had all but the last two rows of the first table, and a step of only 0.25 s. **Its p99 was 24.1 s, and it read 44.1 pages a question, which is over the limit of 43.**
+From 50 to 77 validators were drawn last. That took a sixth of the models away, and raised the first rung to six seats. The middle model's queue reached 1.2 s, and seats rose to 24 a question after each correction.
+So we had kept too many spare seats under a queue.
+
+`--loop thin=4,apply=75ms,work=0.22,stolen=0.12,spread=70ms,rest=50ms` has as many drawn last. These are on seed 2, and all read pages that were lately clear again.
+
+| | p50 | p99 | seats | pages |
+|---|---|---|---|---|
+| as it was | 12.4 | 22.2 | 19.5 | 45.4 |
+| any queue takes the spares of first calls and hinted payouts, and optional third sites stop at 60% of the slots, for 90% | 12.1 | 22.5 | 18.6 | 43.9 |
+| and under a queue, the late stay in the draw for 1 s more | 12.1 | 22.5 | 18.7 | 44.4 |
+| **as the second row, but those calls still allow for the usual misses** | 12.1 | 22.3 | 18.7 | 44.0 |
+| and hot contracts keep all their spares, and urgent work has a head start | 12.4 | 22.0 | 18.9 | 44.5 |
+
+We kept the fourth, for its seats and pages. **No steering that we tried shortens the p99 among so many laggards.** With half as many it is 17 s, so a node that keeps up is worth more than any of this.
+
+## Failures
+
+Each is one run of the thin story, with the usual laggards, before the last change. A whole `peak` also has a minute with no story, so it should do better. None had a violation.
+
+| | p99, not smoothed | seats | the aim |
+|---|---|---|---|
+| a tenth are killed for good | 22.5 | 18.9 | 22, for the whole of `loss` |
+| a tenth are killed for 15 s | 22.5 | 19.0 | 30 |
+| a quarter more load, story and slots | 18.3 | 17.5 | 25, with none refused, as none was |
+
+A loss costs what laggards do: the models that are left are full, and the bars are higher. `sim` restarts a node more cheaply than a real loss of power does.
 
 ## Reasoned, and not built
 
