@@ -69,7 +69,7 @@ One later run had all of this, with that day's other work on the log, the hall a
 | allocated in a second, MB | 119, 123 | 107 |
 | a validator's cores | 1.03, 1.17 | 1.04 |
 
-**Collapsing pages took 0.47% there, and we do not know why.** Here it takes under a millisecond once the pages are huge. Nor did we check that the code was in huge pages on those machines.
+**Collapsing pages took 0.47% there, and we do not know why.** Here it takes under a millisecond once the pages are huge. On one of those machines we later saw that all four validators did have their code in huge pages.
 Each page is now collapsed only once, and one that fails is tried again ever more seldom.
 
 ## What failed, and wrong guesses
