@@ -45,7 +45,7 @@ What that gives up: such an appeal has no hold for a link that is down, since a 
 ## Refuted losses
 
 The kernel already keeps each policy's verdicts, to review twins. A ruling is held against them when it is taken, and again when it is settled. It gets no review, since the sites that would bear it out are what is missing.
-When a ruling itself falls, its verdict has the adjuster's own date. With the whole span, it would have had every open claim on the policy reviewed, and barred every later ruling.
+When a ruling itself falls, its verdict has the adjuster's own date, and the one that the validators found. With the whole span, it would have had every open claim on the policy reviewed, and barred every later ruling.
 
 ## What was run
 
