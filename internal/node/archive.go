@@ -27,10 +27,11 @@ func (n *node) tendArchive(ctx context.Context) error {
 	mover, marked := n.mover(), false
 	for ; ctx.Err() == nil; sleep(ctx, max(time.Second, min(mover.Keep/10, 20*time.Second))) {
 		var markErr, moveErr error
-		if !marked {
-			isWhole := !n.store.Hole().Exists() // or more packs may be adopted
+		if !marked && !n.lacksHistory() { // Until then, more packs may be adopted.
+			n.oldRecords.Lock()
 			markErr = mover.MarkAll(ctx)
-			marked = markErr == nil && isWhole
+			n.oldRecords.Unlock()
+			marked = markErr == nil
 		}
 		for more := true; more; {
 			more, moveErr = n.moveHistory(ctx, mover)

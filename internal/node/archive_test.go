@@ -107,7 +107,8 @@ func TestArchivedClaimsAreServedAsBeforeOrNotAtAll(t *testing.T) {
 		t.Error("a wiped node copied all history")
 	}
 
-	n.must(os.Rename(folder, folder+".away"))
+	v[2].Kill() // It would answer truly from the pages that it has cached, as when it was the donor.
+	n.must(errors.Join(os.Rename(folder, folder+".away"), v[2].Start(), v[2].WaitReady(n.ctx)))
 	for path := range replies {
 		if status, said := n.request(2, path, "", ""); status != http.StatusServiceUnavailable {
 			t.Errorf("with no archive, %s gives %d: %s", path, status, said)

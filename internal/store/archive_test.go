@@ -2,8 +2,10 @@ package store
 
 import (
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math"
 	"math/rand/v2"
@@ -340,36 +342,69 @@ func crashesOf(t *testing.T, folder string, prepare, job func(Mover)) (crashes [
 	mu.Unlock()
 	job(m)
 	must(t, m.Close())
-	return crashes
+	seen := map[string]bool{}
+	return slices.DeleteFunc(crashes, func(crash *vfs.MemFS) bool { // Most writes change nothing that outlasts a crash.
+		content := contentOf(t, crash, "")
+		defer func() { seen[content] = true }()
+		return seen[content]
+	})
+}
+
+// afterEach starts from each of some crashes, side by side. Each has its own copy of the archive.
+func afterEach(t *testing.T, crashes []*vfs.MemFS, folder string, check func(*testing.T, Mover)) {
+	for _, disk := range crashes {
+		t.Run("crash", func(t *testing.T) {
+			t.Parallel()
+			own := t.TempDir()
+			must(t, os.CopyFS(own, os.DirFS(folder)))
+			m := moverOn(t, disk, own, 0)
+			check(t, m)
+			must(t, m.Close())
+		})
+	}
+}
+
+// contentOf returns a digest of all the names and bytes at or under a path.
+func contentOf(t *testing.T, disk vfs.FS, path string) string {
+	sum := sha256.New()
+	names, notADirectory := disk.List(path)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		fmt.Fprintln(sum, name, contentOf(t, disk, disk.PathJoin(path, name)))
+	}
+	if notADirectory != nil {
+		file, err := disk.Open(path)
+		must(t, err)
+		_, err = io.Copy(sum, file)
+		must(t, errors.Join(err, file.Close()))
+	}
+	return fmt.Sprintf("%x", sum.Sum(nil))
 }
 
 func TestPowerLossWhileMovingOrAdoptingLosesNothing(t *testing.T) {
 	t.Parallel()
 	p, folder := newPast(5, 34, 2), t.TempDir()
 	var want map[string]string
-	for _, disk := range crashesOf(t, folder, func(m Mover) {
+	crashes := crashesOf(t, folder, func(m Mover) {
 		p.writeAbove(t, m.Store, 0)
 		want = p.answers(t, m.Store)
 		must(t, m.Flush())
-	}, func(m Mover) { must(t, m.move(t, 34, 34)) }) {
-		m := moverOn(t, disk, folder, 0)
+	}, func(m Mover) { must(t, m.move(t, 34, 34)) })
+	afterEach(t, crashes, folder, func(t *testing.T, m Mover) {
 		must(t, m.move(t, 34, 34))
 		p.isWholeIn(t, m.Store, want)
-		must(t, m.Close())
-	}
+	})
 
 	for _, had := range []int{0, 13} {
-		for _, disk := range crashesOf(t, folder, func(m Mover) {
+		crashes := crashesOf(t, folder, func(m Mover) {
 			(&past{blocks: p.blocks[:had]}).writeAbove(t, m.Store, 0)
 			p.rejoin(t, m.Store, 24)
 			must(t, m.Flush())
-		}, func(m Mover) { must(t, m.adoptFrom(t, m.public())) }) {
-			m := moverOn(t, disk, folder, 0)
+		}, func(m Mover) { must(t, m.adoptFrom(t, m.public())) })
+		afterEach(t, crashes, folder, func(t *testing.T, m Mover) {
 			p.holds(t, m.Store, want)
 			must(t, m.adoptFrom(t, m.public()))
 			p.isWholeIn(t, m.Store, want)
-			must(t, m.Close())
-		}
+		})
 	}
 }
 

@@ -19,6 +19,9 @@ import (
 // ErrArchived means that only the archive has what was asked for. Only [Store.ForClients] reads that, so no block can wait for it.
 var ErrArchived = errors.New("that part of history is in the archive")
 
+// cachedPacks are kept decoded, since one search of a list asks for many.
+const cachedPacks = 4096
+
 // packedTables are those whose keys move to the archive. A pack's Tops are in this order.
 const packedTables = string(byApp) + string(byContract) + string(notices) + string(levels) + string(byOwner) + string(results) + string(seals) + string(votes)
 
@@ -71,19 +74,31 @@ func (s *Store) Copied() (uint64, error) {
 }
 
 // pack returns one from the catalog. They are numbered from 1, and pack 0 stands for the genesis.
+// Those up to the floor never change, and the caller must not change them. Any other may be forgotten, so only a [Mover] may ask for it.
 func (s *Store) pack(number uint64) (*archive.Pack, error) {
-	p := new(archive.Pack)
+	if p, ok := s.dropped.Get(number); ok {
+		return p, nil
+	}
+	p, isDropped := new(archive.Pack), number <= s.floor.Load().Packs
 	found, err := s.get(numberKey(catalog, number), func(value []byte) error { return record.Decode(bytes.Clone(value), p) })
 	if err == nil && !found && number > 0 {
 		err = s.Fail(durable.Corruptf("pack %d is missing from the catalog", number))
+	} else if err == nil && isDropped {
+		s.dropped.Add(number, p)
 	}
 	return p, err
 }
 
-func (s *Store) lastPack() (number uint64, _ *archive.Pack, _ error) {
-	number, lastErr := s.last(catalog, math.MaxUint64)
-	p, err := s.pack(number)
-	return number, p, cmp.Or(lastErr, err)
+func (s *Store) lastPack() (number uint64, p *archive.Pack, err error) {
+	p = new(archive.Pack)
+	err = s.span(catalog, 0, func(it cursor) error {
+		if !it.Last() {
+			return nil
+		}
+		number = numberIn(it.Key())
+		return record.Decode(bytes.Clone(it.Value()), p)
+	})
+	return number, p, err
 }
 
 func isNamed(table byte) bool { return table == byApp || table == byContract || table == byOwner }

@@ -101,19 +101,18 @@ func TestPowerLossWhileLeapingOrFillingLosesNothing(t *testing.T) {
 	p, folder := newPast(5, 34, 2), t.TempDir()
 	want := p.wholeAnswers(t)
 	hasABeginning := func(m Mover) { (&past{blocks: p.blocks[:6]}).writeAbove(t, m.Store, 0) }
-	for _, disk := range crashesOf(t, folder, hasABeginning, func(m Mover) {
+	crashes := crashesOf(t, folder, hasABeginning, func(m Mover) {
 		p.rejoin(t, m.Store, 20)
 		p.fill(t, m.Store, 12)
 		must(t, m.Flush())
 		p.fill(t, m.Store, 34)
-	}) {
-		s := open(t, disk)
-		p.rejoin(t, s, 20)
-		p.holds(t, s, want)
-		p.fill(t, s, 34)
-		p.isWholeIn(t, s, want)
-		must(t, s.Close())
-	}
+	})
+	afterEach(t, crashes, folder, func(t *testing.T, m Mover) {
+		p.rejoin(t, m.Store, 20)
+		p.holds(t, m.Store, want)
+		p.fill(t, m.Store, 34)
+		p.isWholeIn(t, m.Store, want)
+	})
 }
 
 func TestAStoreDoesNotLeapToAHistoryThatLacksItsResults(t *testing.T) {

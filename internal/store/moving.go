@@ -34,7 +34,7 @@ const (
 // A Mover takes a store's history to its archive. It copies each pack as soon as that is complete, and drops it from
 // the disk once it is old. A crash between any two steps leaves something to do again, and nothing to undo.
 //
-// Copy and Drop must not run beside each other or [Mover.Adopt], and nobody may write heights as old meanwhile.
+// Copy, Drop and MarkAll must not run beside each other or [Mover.Adopt], and nobody may write heights as old meanwhile.
 type Mover struct {
 	*Store
 	Key  ed25519.PrivateKey // to mark packs with
@@ -261,7 +261,8 @@ func (s *Store) raiseFloor(index packIndex, held bool) error {
 	defer s.pruning.Unlock()
 	p, next, batch := index.pack, s.floor.Load().above(index.pack), s.db.NewBatch()
 	defer batch.Close()
-	err := cmp.Or(batch.Set([]byte{floorKey}, record.Encode(next), nil), batch.Set(numberKey(catalog, next.Packs), record.Encode(p), nil))
+	// The catalog has the pack before anybody can see the floor above it.
+	err := cmp.Or(s.db.Set(numberKey(catalog, next.Packs), record.Encode(p), pebble.NoSync), batch.Set([]byte{floorKey}, record.Encode(next), nil))
 	ends := [][]byte{numberKey(results, p.Total.Ended+1), numberKey(notices, p.Total.Ended, p.Last+1)}
 	for _, table := range []byte{lacking, spotless, levels, seals, votes} {
 		ends = append(ends, numberKey(table, p.Last+1))

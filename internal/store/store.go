@@ -32,6 +32,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/store/archive"
@@ -91,6 +92,7 @@ type shared struct {
 	ids      *ids.Index
 	floor    atomic.Pointer[floor]
 	hole     atomic.Pointer[Hole]
+	dropped  *lru.Cache[uint64, *archive.Pack] // some of the catalog, by number
 	readers  readers
 	panicked atomic.Bool // see [Store.Rescue]
 	fate     context.Context
@@ -121,6 +123,7 @@ func unopened(fs vfs.FS, dir string) *Store {
 	fs = pebblefs.Patient(fs)
 	s := &Store{shared: &shared{Halt: func(err error) { panic(err) }, fs: fs, dir: dir}, reader: fs}
 	s.fate, s.fail = context.WithCancelCause(context.Background())
+	s.dropped, _ = lru.New[uint64, *archive.Pack](cachedPacks) // The size is positive.
 	s.readers.current.Store(new(sync.RWMutex))
 	return s
 }
