@@ -88,6 +88,17 @@ func TestAPayerWithAnAppellantIsNotItsOwnAdjuster(t *testing.T) {
 	a.must("payer", record.Move, "own", `{"adjuster":"payer"}`)
 }
 
+func TestASignedDateBringsTheRestFromTheEditionBeforeAMeanerOffer(t *testing.T) {
+	a := newAdjusted(t)
+	a.publish(2, "? params.payout", "? 1")
+	a.must("payer", record.Move, "p", `{"template":"strike@2"}`)
+	a.skipTo(70 * ledgerDay)
+	a.wantRuled(a.rule(a.unresolved("no-pages"), strikeAt(600)), 1, true)
+	old := a.try(1, "no-pages")
+	a.agreeOn(dateOf(old, 600))
+	a.wantRuled(a.rule(old, strikeAt(600)), 999, true)
+}
+
 // The loss began at hour 600, and the move is at hour 720.
 func TestARulingUnderAMeanerOfferIsNotCalledAllThatIsOwed(t *testing.T) {
 	known.Bug(t, "RULED1", "it is called awarded")
