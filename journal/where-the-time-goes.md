@@ -181,3 +181,7 @@ The p99 in one place is 1.6 to 2.0 times its limit, and in regions three times.
 1. In one place, does it help to give the hall less priority than the log, or never to wait for responses? The run changes between the three every twelve blocks.
 2. In three regions, what does a block take once proposers do not wait?
 3. How long does a real seat take from its duty to its vote, and how much of that is its fetches and its model?
+
+## After the second round of changes
+
+**The question, written before the runs.** Seats now reveal without waiting for their halls, unneeded calls are cancelled, failed rounds are shorter, and a validator allocates a fifth less. What is the p99 in one place and in regions, and what is largest then?
