@@ -185,3 +185,6 @@ The p99 in one place is 1.6 to 2.0 times its limit, and in regions three times.
 ## After the second round of changes
 
 **The question, written before the runs.** Seats now reveal without waiting for their halls, unneeded calls are cancelled, failed rounds are shorter, and a validator allocates a fifth less. What is the p99 in one place and in regions, and what is largest then?
+
+A first try was lost, at a cost of 105 core-hours. Its build had a trial for measuring only, which gave the hall three threads of low priority, and that deadlocked at the first checkpoint. A quick run among four had taken no checkpoint.
+One more machine, by itself, answers a question of [long windows](long-windows.md) that needs twenty quiet minutes.
