@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math/bits"
 	"os"
 	"slices"
 	"strings"
@@ -26,12 +27,32 @@ func keepHuge(ctx context.Context) {
 	if !canCollapse() {
 		return
 	}
+	tried := collapses{}
 	for tick := time.Tick(every); ; {
 		select {
 		case <-tick:
-			collapseAll()
+			// It changes no byte, so the memory may be in use, or gone.
+			tried.try(worthCollapsing(), func(at uintptr) bool { return advise(at, hugePage, unix.MADV_COLLAPSE) })
 		case <-ctx.Done():
 			return
+		}
+	}
+}
+
+// collapses has how many turns each page has had, or [collapsed].
+type collapses map[uintptr]int
+
+const collapsed = -1
+
+// try gives each page a turn. One that has failed is tried again ever more seldom, since a failure can cost milliseconds.
+func (c collapses) try(starts []uintptr, collapse func(at uintptr) bool) {
+	for _, at := range starts {
+		if c[at] == collapsed {
+			continue
+		}
+		c[at]++
+		if bits.OnesCount(uint(c[at])) == 1 && collapse(at) {
+			c[at] = collapsed
 		}
 	}
 }
@@ -41,11 +62,11 @@ func canCollapse() bool {
 	return advise(0, 0, unix.MADV_COLLAPSE) && !settingHas("/sys/kernel/mm/transparent_hugepage/enabled", "[never]")
 }
 
-// collapseAll changes no byte, so it may meet memory that is in use, or that has been unmapped since the list was read.
-func collapseAll() {
+// worthCollapsing returns where each huge page would begin. Some may be huge already.
+func worthCollapsing() (starts []uintptr) {
 	pagemap, err := os.Open("/proc/self/pagemap")
 	if err != nil {
-		return
+		return nil
 	}
 	defer pagemap.Close()
 	program, _ := os.Readlink("/proc/self/exe")
@@ -57,10 +78,11 @@ func collapseAll() {
 		}
 		for at := (m.from + hugePage - 1) &^ (hugePage - 1); at+hugePage <= m.to; at += hugePage {
 			if isProgram || isWellUsed(pagemap, at) {
-				advise(at, hugePage, unix.MADV_COLLAPSE)
+				starts = append(starts, at)
 			}
 		}
 	}
+	return starts
 }
 
 type mapping struct {
