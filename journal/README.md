@@ -85,6 +85,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [lists](lists.md) | Add results up by class in a tree, and let lists and totals read only what they want. |
 | [long-windows](long-windows.md) | Read the questions of ending windows ahead, and let the shelf grow to 14 million. |
 | [leaping](leaping.md) | Let an empty disk vote once it has the sealed ids, and fetch old results afterward. |
+| [incremental backups](incremental-backups.md) | Copy and check each closed file once, and scrub by sample. |
 | [snapshots](snapshots.md) | Prune the log, and let a node that is far behind verify history forward from any peer. |
 | [changing-the-log](changing-the-log.md) | The log checks a change itself, and a signed header proves which of several signed changes won. Says what past keys can forge. |
 
@@ -117,6 +118,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [audits](audits.md) | A sealed period proves that a month is complete. A timesheet counts only the seats that did not agree. |
 | [api](api.md) | No reply is older than its request, and an ended question holds only what its proof covers. |
 | [access](access.md) | A token is a key on the log, and reads are signed, so that no node holds a secret that opens another. |
+| [stages-of-a-block](stages-of-a-block.md) | Proposers do not wait across regions, a failed first round takes one wave of votes, and consensus no longer copies a block. |
 | [statements](statements.md) | Keep free text with a few validators, and only its salted hash on the log. Erase by overwriting. Whoever holds a text copies it to a keeper that lacks it. |
 | [sharing](sharing.md) | Being named on a policy puts nothing in an application's lists. Workers and the agenda are shared among applications by time. |
 | [events](events.md) | Number events by the log, and deliver webhooks in a lane for each contract: 30,000 in 25 s. |
@@ -197,6 +199,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [benching-the-honest](benching-the-honest.md) | A dissent that a model family shares weighs a twelfth, and marks fade while a validator is away. |
 | [steering-for-less](steering-for-less.md) | One passage a hearing, a split that is read only twice, raced comparisons, and calls that wait for stalled seats. |
 | [the-tail-of-machines](the-tail-of-machines.md) | The simulator has machines that lose time to their hosts. No threshold of steering shortened the p99 among them, and more spare seats made it worse. |
+| [seats-in-the-story](seats-in-the-story.md) | In a story the models are full. Cancel the calls that nobody needs, keep spare seats, and read moving pages again in place of outvoting them. |
 | [the-slowest-percent](the-slowest-percent.md) | Hints start a payout's count and a text's hearing early. Spare seats and third sites go where the waits are longest. |
 | [drawing-appeals-ahead](drawing-appeals-ahead.md) | An appeal is drawn from a seal that exists already, and its seats read while it is on its way to the log. What is left of the slowest 1%. |
 | [two-false-alarms](two-false-alarms.md) | The wrong answers and the results out of order, under overload, were mistakes of the grader and of the sharded checker. |
@@ -212,5 +215,4 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [adjusters](adjusters.md) | A ruling is one more loss in the ledger. It takes all the time that its claim could have had, so a wrong date cannot have a loss paid twice. |
 | [hurricane tracks](tracks.md) | Validators agree on a storm's track once, and each policy measures from its own place. |
 | [transcripts](transcripts.md) | The log has 16 bytes for the pages behind a payout, and four validators keep the rest. A model's name is sealed once, and not with each vote. |
-| [the stages of a block](stages-of-a-block.md) | A trace at 400 shows what each stage of a block waits for. |
 | [retries](retries.md) | A retry is an ordinary claim under a key that names the old one. The ledger pays it once, and the hall keeps nothing for it. |

@@ -107,7 +107,8 @@ func TestArchivedClaimsAreServedAsBeforeOrNotAtAll(t *testing.T) {
 		t.Error("a wiped node copied all history")
 	}
 
-	n.must(os.Rename(folder, folder+".away"))
+	v[2].Kill() // It would answer truly from the pages that it has cached, as when it was the donor.
+	n.must(errors.Join(os.Rename(folder, folder+".away"), v[2].Start(), v[2].WaitReady(n.ctx)))
 	for path := range replies {
 		if status, said := n.request(2, path, "", ""); status != http.StatusServiceUnavailable {
 			t.Errorf("with no archive, %s gives %d: %s", path, status, said)
@@ -269,6 +270,6 @@ func TestARecoveryFromABackupKeepsTheArchiveButNotWhatItGaveUp(t *testing.T) {
 // archiveFolder outlasts the validators.
 func (n *network) archiveFolder() string {
 	dir := filepath.Join(n.options.Dir, "archive")
-	n.must(os.Mkdir(dir, 0o700))
+	n.must(os.MkdirAll(dir, 0o700))
 	return dir
 }
