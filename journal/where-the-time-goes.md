@@ -188,3 +188,13 @@ The p99 in one place is 1.6 to 2.0 times its limit, and in regions three times.
 
 A first try was lost, at a cost of 105 core-hours. Its build had a trial for measuring only, which gave the hall three threads of low priority, and that deadlocked at the first checkpoint. A quick run among four had taken no checkpoint.
 One more machine, by itself, answers a question of [long windows](long-windows.md) that needs twenty quiet minutes.
+
+## With failures, a quarter more, and in regions
+
+**The questions, written before the runs.** Steering now gives up spare seats sooner when the models fill. None of the following has run at 400 under rules 5, and a simulation does not show what slow machines do to it. On one set of machines:
+
+1. What is the p99 of `peak`, in a run whose validators are all compared?
+2. What is it when a tenth of the validators die, as in `loss`?
+3. What is it when forty lose power in the story, and how soon do they catch up?
+4. Is anything refused with a quarter more of the load, the story and the slots?
+5. What is it in three regions?
