@@ -52,7 +52,18 @@ A seal alone does not show that a height is of the history that stands, so the n
 ## Measured
 
 `BenchmarkYearsInAnArchive` has four real validators on four busy cores, with one folder for their archive and 200 claims a second. A validator counts as voting once the log moves with another one paused.
-With a million results, a wiped validator voted after 5.4 to 6.1 s, in six tries.
+The history is made up, with vote records, on 100,000 policies, and lies in memory. The machine had about three times as much work as cores.
+
+| | 1 million results | 10 million |
+|---|---|---|
+| from a wipe to a vote, s | 5.4 to 6.1, in six tries | 28.5, 40.1 and 57.7 |
+| from a wipe to being ready, s | 5.7 to 6.4 | 44.4, 66.4 and 79.8 |
+| the store's bytes for a result, once all is archived | 43.4, with pages of ids at 95% | 39.3: 34.8 of ids, 4.5 of keys |
+| the same just after a wipe | 42.0 to 43.1, likewise | 40.5, 38.2 and 39.9 |
+| the archive's bytes for a result | 274 | 274 |
+
+**The smaller history misses the aim of 40 bytes.** We then filled the pages of ids to 98%, which saves 1.2 bytes and would leave it at about 42. The rest is the rows of its policies and holders, which do not grow with the results.
+Until a validator was ready, its old claims got 200 or 503, and never 404. Each validator took about 90 µs a result to move the history, on its busy core.
 
 The node's tests of snapshots, recoveries, events and damage, 46 in all, were also run once with every donor made to leap. All passed.
 

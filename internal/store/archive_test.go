@@ -94,7 +94,7 @@ func (p *past) answers(t *testing.T, from *Store) map[string]string {
 		}
 	}
 	seqs, ranks := []uint64{0, 1e13, math.MaxUint64}, []uint64{0, 1 << 63, math.MaxUint64}
-	for some := range slices.Chunk(p.results, 1+len(p.results)/25) {
+	for some := range slices.Chunk(p.results, 1+len(p.results)*thinning/25) {
 		r := some[len(some)-1]
 		seqs, ranks = append(seqs, r.Location.Seq), append(ranks, r.Rank, r.Rank-1)
 		found, ok, err := s.Find(r.ID)
@@ -126,8 +126,8 @@ func (p *past) answers(t *testing.T, from *Store) map[string]string {
 			note("DownContract", c, rank)(some(most, func(visit func(Result) bool) error { return s.DownContract(c, rank, visit) }))
 		}
 	}
-	for _, b := range p.blocks {
-		height := b.Level.Height
+	for some := range slices.Chunk(p.blocks, thinning) {
+		b, height := some[0], some[0].Level.Height
 		note("Seal", height)(s.Seal(height))
 		note("NextSealed", height)(s.NextSealed(height))
 		note("SealedBefore", height)(s.SealedBefore(height))
@@ -264,7 +264,7 @@ func TestAFaultyArchiveGivesNoFalseAnswerAndDoesNotFailTheHall(t *testing.T) {
 	name := packsIn(folder)[1]
 	sound, _ := os.ReadFile(name)
 	spoilt := [][]byte{nil, other, sound[:len(sound)-1]}
-	for at := 0; at < len(sound); at += len(sound) / 20 {
+	for at := 0; at < len(sound); at += len(sound) * thinning / 20 {
 		spoilt = append(spoilt, slices.Concat(sound[:at], []byte{sound[at] ^ 1}, sound[at+1:]))
 	}
 	second, _ := m.pack(2)
@@ -352,12 +352,12 @@ func crashesOf(t *testing.T, folder string, prepare, job func(Mover)) (crashes [
 
 // afterEach starts from each of some crashes, side by side. Each has its own copy of the archive.
 func afterEach(t *testing.T, crashes []*vfs.MemFS, folder string, check func(*testing.T, Mover)) {
-	for _, disk := range crashes {
+	for some := range slices.Chunk(crashes, thinning) {
 		t.Run("crash", func(t *testing.T) {
 			t.Parallel()
 			own := t.TempDir()
 			must(t, os.CopyFS(own, os.DirFS(folder)))
-			m := moverOn(t, disk, own, 0)
+			m := moverOn(t, some[len(some)-1], own, 0)
 			check(t, m)
 			must(t, m.Close())
 		})
