@@ -51,7 +51,7 @@ type Settings struct {
 	// no votes. The saving was not measured; see journal/shelf.md.
 	ColdRecords string `json:"cold_records,omitempty"`
 	// Archive is where results, votes and events all go, for good. KeepRecords then has no effect, and ColdRecords is only read.
-	// An old question takes under 40 bytes of this disk with one, and 400 without. It is off since it needs your
+	// An old question takes about 40 bytes of this disk with one, and 400 without. It is off since it needs your
 	// storage. Turn it on in production; see journal/archive.md.
 	Archive *archive.Config `json:"archive,omitempty"`
 
