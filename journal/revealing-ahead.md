@@ -69,6 +69,7 @@ The forecast can be early in two ways. Steering may stop counting on a commitmen
 In the first case a bar's worth of commitments is on the log all the same, and the hall would have closed them had that seat behaved as usual. So neither shows a copier more than a usual hearing does.
 
 The lab's tactic `rush` has lazy liars commit and reveal at once, while their friends copy any salt that reaches the log. With three in ten doing so and nobody paused, no honest salt was on the log before its hearing's first closing, and a test holds that.
+That test first failed on half of its seeds, in about one hearing each. Steering did not look when an overdue seat's commitment covered a rung, so lookouts revealed before a closing that was merely late. It now looks.
 On two seeds among 100, 25 and 8 of the 30 were benched at the end without lookouts, and 29 and 20 with them.
 `third`, `cheaters`, `stealth`, `targeted`, `wronged` and `withhold` kept their limits on a new seed each, for 40 s among 100.
 
