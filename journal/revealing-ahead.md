@@ -65,11 +65,11 @@ A forecast that left such seats out, and was withdrawn at the verdict, cut that 
 
 A restarted node has no forecasts, and waits for its hall.
 
-The forecast can be early in two ways. Steering may stop counting on a commitment, since its seat has gone away or it is outsized. Or an earlier wave's votes may turn out divided, and those are public by then.
+The forecast can be early in two ways by design. Steering may stop counting on a commitment, since its seat has gone away or it is outsized. Or an earlier wave's votes may turn out divided, and those are public by then.
 In the first case a bar's worth of commitments is on the log all the same, and the hall would have closed them had that seat behaved as usual. So neither shows a copier more than a usual hearing does.
 
-The lab's tactic `rush` has lazy liars commit and reveal at once, while their friends copy any salt that reaches the log. With three in ten doing so and nobody paused, no honest salt was on the log before its hearing's first closing, and a test holds that.
-That test first failed on half of its seeds, in about one hearing each. Steering did not look when an overdue seat's commitment covered a rung, so lookouts revealed before a closing that was merely late. It now looks.
+The lab's tactic `rush` has lazy liars commit and reveal at once, while their friends copy any salt that reaches the log. With three in ten doing so and nobody paused, a test looks for honest salts that are on the log before their hearing's first closing.
+It finds some on half of its seeds, in about one hearing of a thousand. That is a third way to be early, and is the open bug [CLOSE1](bugs/CLOSE1-a-late-closing.md): a bar is covered, but steering has not looked.
 On two seeds among 100, 25 and 8 of the 30 were benched at the end without lookouts, and 29 and 20 with them.
 `third`, `cheaters`, `stealth`, `targeted`, `wronged` and `withhold` kept their limits on a new seed each, for 40 s among 100.
 

@@ -447,6 +447,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 
 ## Found in the work for speed
 
+- [CLOSE1](CLOSE1-a-late-closing.md): seats may reveal before a closing that steering has missed
 - [MISDATE1](MISDATE1-late-dates-slow-the-clock.md): proposers who date their blocks late slow the network's clock
 - [P1](P1-a-liars-vote-was-remembered-for-honest-ones.md): a liar's vote was remembered for honest ones
 - [P2](P2-a-day-was-taken-from-another-zone.md): a day was taken from a policy in another zone

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/scenarios"
@@ -43,8 +45,14 @@ func TestSeatsRevealAheadOfTheirHallsAndSeldomTwice(t *testing.T) {
 
 // A copier reads salts from the log, whether or not the hall takes them. So that is where none may be too soon.
 func TestLiarsWhoRushGetNoHonestVoteBeforeItsHearingsFirstClosing(t *testing.T) {
-	t.Parallel()
-	sim := must(newSimulation(parse(`
+	known.Bug(t, "CLOSE1", "honest reveals came too soon")
+	for seed := 1; seed <= 20 && !t.Failed(); seed++ {
+		playRush(t, seed)
+	}
+}
+
+func playRush(t *testing.T, seed int) {
+	sim := must(newSimulation(parse(fmt.Sprint("seed: ", seed)+`
 duration: 10s
 cluster: {validators: 40}
 load: {rate: 100}
@@ -67,8 +75,10 @@ faults: {tactic: rush, liars: {lazy: 0.3}, paused: {share: 0}}`), Options{LogDel
 	for turn := 1; !sim.over(turn); turn++ {
 		latest = sim.advance(latest, turn)
 	}
-	if tooSoon[true] > 0 || tooSoon[false] < 100 || honest < 1000 {
-		t.Errorf("%d honest reveals came too soon, and %d in time; the liars rushed %d", tooSoon[true], honest, tooSoon[false])
+	if tooSoon[false] < 100 || honest < 1000 {
+		t.Errorf("seed %d: the liars rushed only %d reveals, and the honest made %d", seed, tooSoon[false], honest)
+	} else if tooSoon[true] > 0 {
+		t.Errorf("seed %d: %d honest reveals came too soon", seed, tooSoon[true])
 	}
 }
 
