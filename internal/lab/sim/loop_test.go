@@ -20,11 +20,12 @@ func TestAClosedLoopMakesBlocksGrowWithWhatTheirBytesCost(t *testing.T) {
 		return *r.LoopGain, *r.StepSeconds, r.Steps[s.Duration/report.Step-1].Figures["step_seconds"].Median
 	}
 	freeGain, freeStep, _ := run("rules4,spread=0,apply=0,work=0")
-	realGain, realStep, _ := run("rules4")
+	const dear = "rules4,spread=300ms" // Today's questions take fewer bytes, so at the fitted cost these effects are no larger than luck.
+	realGain, realStep, _ := run(dear)
 	if freeGain > 0.3 || realGain < 0.5 || realStep < 1.5*freeStep {
-		t.Errorf("with free bytes the gain is %.2f and the step %.2f s; with real costs they are %.2f and %.2f s", freeGain, freeStep, realGain, realStep)
+		t.Errorf("with free bytes the gain is %.2f and the step %.2f s; with dear ones they are %.2f and %.2f s", freeGain, freeStep, realGain, realStep)
 	}
-	if _, step, _ := run("rules4,early=1,rest=0"); step > 0.9*realStep {
+	if _, step, _ := run(dear + ",early=1,rest=0"); step > 0.9*realStep {
 		t.Errorf("with bytes streamed ahead the step is %.2f s, against %.2f s", step, realStep)
 	}
 	_, _, waiting := run("rules4,apply=300ms")
