@@ -126,6 +126,16 @@ Each is one run of the thin story, with the usual laggards, before the last chan
 
 A loss costs what laggards do: the models that are left are full, and the bars are higher. `sim` restarts a node more cheaply than a real loss of power does.
 
+## Among liars
+
+These have 100 validators for 40 s, with 1 s to the log, on seeds 8411 and 8412. Each is one run with all that was kept, and kept all its limits.
+
+| | `third` | `cheaters` | `stealth` | `targeted` | `wronged` | `withhold` |
+|---|---|---|---|---|---|---|
+| p99 (limit) | 30.6 (60) | 20.2 (60) | 43.5 (45) | 31.3 (40) | 31.3 (40) | 32.5 (38) |
+
+`stealth` had 43.5 s on that seed before this work too. The whole of `surge` among 100, with `--loop real`, refused 29% of the 35% that it may, and the rest had a p99 of 43.6 s.
+
 ## Reasoned, and not built
 
 - **A quicker hedge in the SDKs.** One ask in 50 goes to a paused node. To ask another after 1.5 s, and not 3 s, would save those 0.8 s on average, and about 0.05 s of the p99. In a slow spell it would send many questions twice.
