@@ -178,10 +178,12 @@ func TestAClaimAboutTheTimeOfAskingIsNotRetried(t *testing.T) {
 	} {
 		r := newRetrying(t, "by_clock", strings.Replace(string(template), change[0], change[1], 1))
 		claim := r.unresolved(r.broker, "claim")
-		r.mu.Lock()
-		r.leapt += 24 * time.Hour
-		r.append()
-		r.mu.Unlock()
+		if strings.Contains(change[1], "today") { // An award that reads the clock is refused even on the same day.
+			r.mu.Lock()
+			r.leapt += 24 * time.Hour
+			r.append()
+			r.mu.Unlock()
+		}
 		r.wantRefused(r.retry(r.broker, claim), "reads the time of asking")
 	}
 }

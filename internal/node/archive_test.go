@@ -107,8 +107,18 @@ func TestArchivedClaimsAreServedAsBeforeOrNotAtAll(t *testing.T) {
 		t.Error("a wiped node copied all history")
 	}
 
-	v[2].Kill() // It would answer truly from the pages that it has cached, as when it was the donor.
-	n.must(errors.Join(os.Rename(folder, folder+".away"), v[2].Start(), v[2].WaitReady(n.ctx)))
+	n.must(os.Rename(folder, folder+".away"))
+	for path, want := range replies { // It may still answer from the pages that it has cached, as when it was the donor.
+		if status, said := n.request(2, path, "", ""); status != http.StatusServiceUnavailable && said != want {
+			t.Errorf("just after losing its archive, %s gives %d: %s", path, status, said)
+		}
+	}
+	status, said := n.request(2, claimsPath, "claim-0", `{"args":{}}`)
+	if status != http.StatusServiceUnavailable && (status != http.StatusAccepted || !strings.Contains(said, `"ended_at"`)) {
+		t.Errorf("just after losing its archive, a repeat gets %d: %s", status, said)
+	}
+	v[2].Kill()
+	n.must(errors.Join(v[2].Start(), v[2].WaitReady(n.ctx)))
 	for path := range replies {
 		if status, said := n.request(2, path, "", ""); status != http.StatusServiceUnavailable {
 			t.Errorf("with no archive, %s gives %d: %s", path, status, said)
