@@ -183,7 +183,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [wrong-answers](wrong-answers.md) | A page that gives the model orders cannot help a payout, and a number at the edge of the tolerance goes back for another leader. |
 | [independent-check](independent-check.md) | Hold the documents' promises against a record of plain HTTP clients, with checks written apart from the system. |
 | [promises-under-faults](promises-under-faults.md) | An independent review held the promises against a record of clients while real validators failed, and checked the fault tests that changed. Four are weaker. |
-| [changed-tests](changed-tests.md) | A second reader checked the tests that changed under rules 5. Two changes were undone, and three tests were made stricter. |
+| [changed-tests](changed-tests.md) | A second reader checked the tests that changed under rules 5. Two changes were undone, and four tests were made stricter. |
 | [outside-checks](outside-checks.md) | Keep the list of promises and its outside checker in the repository. Lists each run, and the bug behind each row that broke. |
 | [quicker-checks](quicker-checks.md) | Run the checks side by side, but keep the largest sets of clusters apart. |
 | [a-steady-ci](a-steady-ci.md) | Run tests that wait in virtual time, give real processes their own cores, and take seeds from the tree. |

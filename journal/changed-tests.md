@@ -8,7 +8,7 @@ It covers the changes in the table, and every change to an existing test from ef
 | `targeted` among 40 ran three times as long | No. It passes, with 8 of 313 targets stopped, and so did five other seeds. The longer run stopped 10 of 863, so it diluted the part that had failed | Undone. The limit allows 9, so a change of timing may fail it again |
 | The slow log's costs for a byte went from 15 and 20 µs to 19 and 25 | No. The old costs pass, and 15 µs gives the same block of 0.28 s as at fe2fbafc | The old costs are back, beside 25 µs |
 | The hindsight rule `repeat` first claims some vague losses again | Yes. POLICIES.md says to claim a later part again once the earlier loss is in the ledger, and the old rule forbade that claim to pay | Nothing checked what those claims paid. The total must now be within what the oracle says is owed |
-| The audit's test drops each lying node before it adds the next | Yes. It ended with five liars among seven nodes, and a client needs over a third of its nodes to bear out a result. It timed out, and gave no wrong bundle | Kept. Each lie is still the first reply that the client gets |
+| The audit's test drops each lying node before it adds the next | Yes. It ended with five liars among seven nodes, and a client needs over a third of its nodes to bear out a result. It timed out, and gave no wrong bundle | Kept. Each lie is still the first reply that the client gets. But it passed with the client's check of the nonce taken out, so it now tells a lie that only the nonce shows |
 | The outside check's `C3` takes a hearing of the question's own block as new | Yes. It took the next block's date for the moment of asking | Kept. The self-test catches all 234 lies, with the old one for `C3` and three new ones |
 | The archive's test restarts a node before it expects 503 | Yes. True answers from a cache are allowed | It no longer tried a running node that loses its archive. It does again: each reply must be 503, or as before |
 | The test of retries waits a day before both of its cases | Only for a question that names today | An award that reads the clock must again be refused on the same day |
@@ -26,4 +26,4 @@ The rest follow a changed signature or format, add cases, or lower a budget.
 
 The swarm's past failure 1105 does pass by luck. Its drain is too short, and no question hangs: see [DRAIN2](bugs/DRAIN2-a-drain-shorter-than-one-appeal.md).
 
-Nobody else has checked the three stricter tests. Each only adds to what the changed test asked.
+Nobody else has checked the four stricter tests. Each only adds to what the changed test asked.
