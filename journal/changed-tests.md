@@ -1,7 +1,7 @@
 # A second reading of the tests that changed under rules 5
 
 A fault test that fails may not have its limits, timing, workload or seed changed. If it is wrong, one as strict replaces it, and somebody who did not write the change checks that. This is that check.
-It covers the changes in the table, and every change to an existing test from ef130b0b to f6635acd. Where it could, it ran the old test on the new code.
+It covers the changes in the table, and every change to an existing test from ef130b0b to 0343dae5, and one more to the simulator's closed loop. Where it could, it ran the old test on the new code.
 
 | the change | was the old test wrong? | what was done |
 |---|---|---|
@@ -20,7 +20,8 @@ It covers the changes in the table, and every change to an existing test from ef
 - A proposer now gives up on slow halls sooner, by design, and the test of its grace expects that.
 - The replica's test of random restarts draws one number fewer, so its seeds give other logs. It asserts all that it did, and the sums too.
 - Two of the replica's tests take their digests from the same cut of the shelf. They still compare the whole state.
-- The store's tests of power loss skip a crash whose disk is the same, byte for byte, as an earlier one's.
+- The store's tests of power loss skip a crash whose disk is the same, byte for byte, as an earlier one's. Under the race detector they take one case in eight, and `scripts/check` runs all of them without it.
+- The simulator's test of its closed loop makes a megabyte cost 300 ms to spread, where it was 150. **That is weaker:** it no longer shows the effect at the fitted cost. It tests the simulator's model and no promise, and the old one failed by luck once questions took fewer bytes.
 
 The rest follow a changed signature or format, add cases, or lower a budget.
 
