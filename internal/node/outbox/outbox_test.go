@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -26,7 +27,7 @@ type rig struct {
 }
 
 func run(t *testing.T, story func(*rig)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		d := &rig{T: t}
 		d.Outbox = New(Config{Key: ed25519.NewKeyFromSeed(make([]byte, 32)), Append: d.append, Demand: d.demand})
 		go d.Outbox.Run(t.Context())

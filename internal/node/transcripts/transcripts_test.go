@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -78,7 +79,7 @@ var keepers = []record.Validator{0, 1, 2}
 const keep = 24 * time.Hour
 
 func inNetwork(t *testing.T, archive Archive, story func(*network)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		n := &network{T: t}
 		ctx, stop := context.WithCancel(t.Context())
 		defer synctest.Wait()
