@@ -1,7 +1,9 @@
 package accounts
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -91,6 +93,27 @@ func (c *Contract) keptEditionOf(ask *Ask, began contract.Span) int {
 		break
 	}
 	return 0
+}
+
+// isRuledUnderOffer reports whether a ruling's loss may lie under an edition that an offer ended, and which may thus owe more for it.
+// The network cannot ask a ruling again under that edition, so its result is left in doubt. That changes no sum: a ledger pays whatever the note is.
+func (b *Books) isRuledUnderOffer(c *Contract, cl *claim) bool {
+	began := cl.found.Began
+	if cl.Edition.Moves == 0 || began == (contract.Span{}) || !cl.Case.Template().PaysByIncident() || !record.IsRuling(cl.Args) {
+		return false
+	}
+	first := cmp.Or(began.First, 1) // A cover may begin with 1970, but to mayJudge 0 is no beginning.
+	for _, move := range slices.Backward(c.Moves[:cl.Edition.Moves]) {
+		if move.Earlier == record.Replace || move.Earlier == record.Keep {
+			break
+		}
+		template := b.Template(move.Template)
+		if template.outdated == nil && !move.Outdated && template.parsed.PaysByIncident() && move.mayJudge(template.parsed, first) {
+			_, asked := cl.judged()
+			return began.Meets(b.SpanOf(c, &Unresolved{Unix: asked})) // No edition owes a loss outside the cover.
+		}
+	}
+	return false
 }
 
 func refusalOf(code RefusalCode, field, detail string) *Refusal {

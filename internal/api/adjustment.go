@@ -53,11 +53,11 @@ func (r *reader) isToRule(q *client.Question) (awaits bool) {
 	return awaits
 }
 
-// hasRuling reports whether an adjuster has taken an unresolved claim up.
+// hasRuling reports whether an adjuster has taken an unresolved claim up. A ruling that has itself ended unresolved does not count.
 func (r *reader) hasRuling(q *client.Question) (has bool) {
 	r.server.backend.Read(func(h *hall.Hall) {
 		claim := unresolved(h, q)
-		has = claim != nil && !awaitsRuling(claim)
+		has = claim != nil && !awaitsRuling(claim) && h.Books().Unresolved(q.Contract, claim.Ruling) == nil
 	})
 	return has
 }

@@ -129,3 +129,26 @@ func TestAKeyThatMayOnlyAskRulesOnNothing(t *testing.T) {
 		t.Errorf("a clerk's ruling got %v", err)
 	}
 }
+
+func TestAClaimIsStillToRetryIfItsRulingIsUnresolved(t *testing.T) {
+	r := onALedger(t)
+	surveyor := r.enrol("surveyor")
+	for _, side := range []string{token, r.broker} {
+		r.run(side, new(client.Contract), "contract", "adjuster", "port", "--name", "surveyor")
+	}
+	move := client.Move{Params: []byte(`{"sites":["http://c.example","http://d.example"]}`), Earlier: "offer", Propose: true}
+	check(t, r.client().Move(t.Context(), "port", "move", move))
+	if policy, _ := r.client().Contract(t.Context(), "port"); policy.Proposed != nil {
+		check(t, r.clientWith(r.broker).Move(t.Context(), "port", "consent", move))
+	}
+	claim := r.unresolved(r.broker, "claim")
+	if ruling := r.ruled(surveyor, claim); ruling.Outcome != client.OutcomeUnresolved || ruling.Paid != 100 {
+		t.Fatalf("the ruling is %+v", ruling)
+	}
+	r.wantToRetry(r.broker, claim)
+	if total, asked := r.paid(r.retry(r.broker)); total != 0 || len(asked) == 0 {
+		t.Errorf("%d retries were paid %d beside the ruling", len(asked), total)
+	}
+	// It has found a loss within the ruled time, so it is in doubt too, and takes its claim's place.
+	r.wantToRetry(r.broker, client.QuestionID("broker", client.RetryKey(claim)))
+}

@@ -101,7 +101,6 @@ func TestASignedDateBringsTheRestFromTheEditionBeforeAMeanerOffer(t *testing.T) 
 
 // The loss began at hour 600, and the move is at hour 720.
 func TestARulingUnderAMeanerOfferIsNotCalledAllThatIsOwed(t *testing.T) {
-	known.Bug(t, "RULED1", "it is called awarded")
 	a := newAdjusted(t)
 	a.publish(2, "? params.payout", "? 1")
 	a.must("payer", record.Move, "p", `{"template":"strike@2"}`)
@@ -109,5 +108,57 @@ func TestARulingUnderAMeanerOfferIsNotCalledAllThatIsOwed(t *testing.T) {
 	ruling := a.await(a.rule(a.unresolved("no-pages"), strikeAt(600)), time.Minute)
 	if a.pass(time.Minute); a.paidOn("p") < 1000 && resultOf(ruling).Outcome != client.OutcomeUnresolved {
 		t.Errorf("the policy has paid %d of 1000, and it is called %s", a.paidOn("p"), resultOf(ruling).Outcome)
+	}
+}
+
+func TestOnlyARulingThatAnEarlierEditionMayOweMoreForIsLeftUnresolved(t *testing.T) {
+	for name, c := range map[string]struct {
+		award   string // under the offer
+		hour    time.Duration
+		signed  bool
+		paid    int64
+		outcome client.Outcome
+	}{
+		"it pays less":               {"1", 600, false, 1, client.OutcomeUnresolved},
+		"it pays nothing":            {"0", 600, false, 0, client.OutcomeUnresolved},
+		"signed for before the move": {"1", 600, true, 1, client.OutcomeUnresolved},
+		"signed for after the move":  {"1", 1200, true, 1, client.OutcomeAwarded},
+		"before the cover":           {"1", -200, false, 0, client.OutcomeDenied},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newAdjusted(t)
+			a.publish(2, "? params.payout", "? "+c.award)
+			a.must("payer", record.Move, "p", `{"template":"strike@2"}`)
+			a.skipTo(70 * ledgerDay)
+			claim := a.unresolved("no-pages")
+			if c.signed {
+				a.agreeOn(dateOf(claim, c.hour))
+			}
+			if got := resultOf(a.wantRuled(a.rule(claim, strikeAt(c.hour)), c.paid, true)).Outcome; got != c.outcome {
+				t.Fatalf("it is called %s; want %s", got, c.outcome)
+			}
+			if c.outcome != client.OutcomeUnresolved {
+				return
+			}
+			a.allAnswer(strikeAt(600))
+			for _, key := range []string{"retry", "again"} {
+				a.await(a.ask("p", key), time.Minute)
+				if a.pass(5 * time.Minute); a.paidOn("p") != 1000 {
+					t.Errorf("once the sites are back, the policy has paid %d of 1000", a.paidOn("p"))
+				}
+			}
+		})
+	}
+}
+
+func TestARulingUnderAMeanerOfferBringsWhatTheEarlierEditionOwes(t *testing.T) {
+	known.Bug(t, "RULED1", "the policy has paid 1 of 1000")
+	a := newAdjusted(t)
+	a.publish(2, "? params.payout", "? 1")
+	a.must("payer", record.Move, "p", `{"template":"strike@2"}`)
+	a.skipTo(70 * ledgerDay)
+	a.await(a.rule(a.unresolved("no-pages"), strikeAt(600)), time.Minute)
+	if a.pass(time.Minute); a.paidOn("p") != 1000 {
+		t.Errorf("the policy has paid %d of 1000", a.paidOn("p"))
 	}
 }
