@@ -247,3 +247,7 @@ The p99 in one place is 1.6 times its limit. Before the story it is 15 to 16.5 s
 2. **They lag because a validator still uses nearly a core.** The hall is bound by [its instructions](instructions.md), and not by memory as we had thought.
 3. **Questions that are read again are now a third of the slowest 1%,** and appealed ones nearly another third. There were 3,382 of the first, where earlier runs had about 1,000, since a divided count on pages that were lately clear is now read again.
    That rule gained 0.3 s in simulation. It has not been run both ways at 400.
+
+## The two runs that were cut short
+
+**The questions, written before the runs.** Does `loss`, on the same seed and left to finish its checks, have any gap in the order or any short payment? And what is the p99 in three regions? Both run on commit c1e5d799.
