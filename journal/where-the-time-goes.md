@@ -251,3 +251,7 @@ The p99 in one place is 1.6 times its limit. Before the story it is 15 to 16.5 s
 ## The two runs that were cut short
 
 **The questions, written before the runs.** Does `loss`, on the same seed and left to finish its checks, have any gap in the order or any short payment? And what is the p99 in three regions? Both run on commit c1e5d799.
+
+With every record checked, `loss` had no gap and no short payment. **But its p99 was 43.7 s, where the first run had 23.9 s.** Its hearings typically took 11.7 s.
+The hosts took less time from these machines, yet a validator used 1.12 cores in place of 0.94, and some of them lacked AVX-512. The two builds differ only in how rulings are paid, so we put it down to the machines. We did not run `peak` in one place on them.
+In three regions the p99 was 41.0 s, which is no better than before.
