@@ -18,10 +18,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -208,7 +208,7 @@ func TestARefusalTakesOverAThirdAndTroublesFewMore(t *testing.T) {
 }
 
 func TestANodeThatFeignsBeingBusyIsNoSecondOpinion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		n := newNetwork(t)
 		honest := says(n.acknowledged("k"))
 		c := n.clientInMemory(20*time.Millisecond, fails(429), fails(429), honest, honest, honest, honest, honest)
@@ -443,7 +443,7 @@ func TestNoRefusalUndoesAProvedReceipt(t *testing.T) {
 }
 
 func TestAProvedReceiptOutlastsTheSignatureThatItWasGivenFor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		n, began := newNetwork(t), time.Now()
 		taken := says(n.acknowledgedWith("We lay at anchor."))
 		var asked atomic.Int32
@@ -490,7 +490,7 @@ func TestABatchGathersManyWitnessesAtOnce(t *testing.T) {
 
 // An outage may outlast a signature, and the node that is back must not be sent one that has expired.
 func TestAWriteIsSignedAgainBeforeItsSignatureExpires(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		back := time.Now().Add(3 * record.SignatureLife)
 		c := newNetwork(t).clientInMemory(time.Second, func(w http.ResponseWriter, r *http.Request) {
 			if until, _ := strconv.ParseInt(r.Header.Get(client.HeaderUntil), 10, 64); time.Until(time.UnixMilli(until)) < time.Minute {

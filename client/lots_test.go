@@ -4,13 +4,14 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestLotsGoOnlyAsFastAsTheLinkCarriesThem(t *testing.T) {
 	for _, alone := range []time.Duration{10 * time.Millisecond, time.Second, 6 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
+		virtual.Bubble(t, func(t *testing.T) {
 			const lots, receipt = 200, 500 * time.Millisecond
 			var open atomic.Int64
 			began := time.Now()

@@ -6,10 +6,10 @@ import (
 	"net/http"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -26,7 +26,7 @@ func (n *network) cancels(fresh bool) http.HandlerFunc {
 }
 
 func TestOneNodesOldReceiptDoesNotPassForAWrite(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		n := newNetwork(t)
 		believed := func(node http.HandlerFunc, write func(context.Context, *client.Client) error) bool {
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
@@ -129,7 +129,7 @@ func TestAStreamTakesNoLostResultFromOneNode(t *testing.T) {
 }
 
 func TestAForkIsReportedAgainOnceTheNodesAreBack(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		n, back := newNetwork(t), time.Now().Add(time.Minute)
 		lost, kept := n.ended("k", true), n.ended("k", false)
 		node := func(q client.Question) http.HandlerFunc {
@@ -150,7 +150,7 @@ func TestAForkIsReportedAgainOnceTheNodesAreBack(t *testing.T) {
 }
 
 func TestAReaderThatPausesThroughARecoveryTakesNoLostResult(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		n, recovered := newNetwork(t), time.Now().Add(time.Minute)
 		old := streams(n.entry(1), n.entry(2))
 		honest := func(w http.ResponseWriter, r *http.Request) {

@@ -10,16 +10,16 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // requestsIn returns how many a call makes of four like nodes, before it is given up.
 func requestsIn(t *testing.T, limit time.Duration, node http.HandlerFunc, call func(context.Context, *client.Client)) int {
 	var requests atomic.Int32
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		counted := func(w http.ResponseWriter, r *http.Request) {
 			requests.Add(1)
 			node(w, r)
@@ -101,7 +101,7 @@ func TestBatchesGoSideBySideOnceSomeWereQuick(t *testing.T) {
 }
 
 func TestASlowLogIsNotSentEveryQuestionTwice(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		n, requests := newNetwork(t), new(atomic.Int32)
 		acknowledge := says(n.acknowledged("k"))
 		slow := func(w http.ResponseWriter, r *http.Request) {
@@ -126,7 +126,7 @@ func TestASlowLogIsNotSentEveryQuestionTwice(t *testing.T) {
 
 func TestBusyNodesDoNotSpeakForOneThatHasYetToReply(t *testing.T) {
 	for _, takes := range []bool{true, false} {
-		synctest.Test(t, func(t *testing.T) {
+		virtual.Bubble(t, func(t *testing.T) {
 			n := newNetwork(t)
 			reply, want := fails(503), 429
 			if takes {
@@ -156,7 +156,7 @@ func TestBusyNodesDoNotSpeakForOneThatHasYetToReply(t *testing.T) {
 }
 
 func TestAnAppealThatMeetsBusyNodesWaitsForNoSilentOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		began := time.Now()
 		_, err := newNetwork(t).clientInMemory(0, hangs, fails(429), fails(429), fails(429)).Appeal(t.Context(), client.QuestionID("acme", "k"), "a", "")
 		if client.StatusCode(err) != 429 || time.Since(began) > 2*time.Second {

@@ -10,12 +10,12 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -168,7 +168,7 @@ func TestAWebhookIsPaidExactlyOnce(t *testing.T) {
 }
 
 func TestOneNodeCannotThrottleAStream(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		n := newNetwork(t)
 		var all []client.Event
 		for seq := range uint64(60) {
@@ -209,7 +209,7 @@ func TestOneNodeCannotThrottleAStream(t *testing.T) {
 }
 
 func TestOneNodeCannotBlindEventsAtTheOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		n := newNetwork(t)
 		one := n.entry(1)
 		farAhead := client.Event{ID: "999999999-1-0", Type: client.EventParked, Question: client.Question{Status: client.Pending}}
@@ -234,7 +234,7 @@ func TestOneNodeCannotBlindEventsAtTheOthers(t *testing.T) {
 // The reader's next event lies five turns' scanning away. Node 0 says at once that it has looked far past it,
 // and nodes 1 and 2 have looked into what a recovery gave up.
 func TestEventsCrossAGapThatTakesManyTurnsToScan(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		n := newNetwork(t)
 		node := listing(func(w http.ResponseWriter, r *http.Request) {
 			switch after, _ := strconv.Atoi(r.FormValue("after")); {
@@ -266,7 +266,7 @@ func TestEventsCrossAGapThatTakesManyTurnsToScan(t *testing.T) {
 
 // A payer whose key is revoked must hear of it, and not take the silence for a want of results.
 func TestAThirdOfTheNodesCannotHideThatAStreamIsRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		visits := 0
@@ -288,7 +288,7 @@ func TestAThirdOfTheNodesCannotHideThatAStreamIsRefused(t *testing.T) {
 
 // The first node is always asked first, so it is met for every page.
 func TestASilentNodeCostsEachPageOfAStreamLittle(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		const pages, patience = 10, time.Second
 		n, began := newNetwork(t), time.Now()
 		var all []client.Event

@@ -12,10 +12,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -32,7 +32,7 @@ func TestANodeThatIsNamedTwiceIsNotTwoWitnesses(t *testing.T) {
 
 // The honest have more notices than fit in a turn, so the result is reached only if enough of them are remembered to agree.
 func TestJunkNoticesCannotStarveEvents(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		const nodes, liars = 100, 33
 		n := newNetwork(t)
 		result, _ := json.Marshal(n.entry(1))
@@ -67,7 +67,7 @@ func TestJunkNoticesCannotStarveEvents(t *testing.T) {
 
 // The liar answers first, with an early place in a block that a recovery has given up. It serves a notice from there too.
 func TestALiarCannotHaveEventsFromNowRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		const givenUp = "0-999-0"
 		n := newNetwork(t)
 		result, _ := json.Marshal(n.entry(1))
@@ -99,7 +99,7 @@ func TestALiarCannotHaveEventsFromNowRefused(t *testing.T) {
 
 // The liar's "now" follows result 5, which a recovery gave up.
 func TestALiarCannotPutNowAtAResultThatWasGivenUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		n := newNetwork(t)
 		result, _ := json.Marshal(n.entry(1))
 		var liar atomic.Value
@@ -131,7 +131,7 @@ func TestALiarCannotPutNowAtAResultThatWasGivenUp(t *testing.T) {
 // A reader who went by the liar's word would get old results again, or none for good.
 func TestALiarCannotChooseWhereAReaderReadsAgain(t *testing.T) {
 	for _, lie := range []string{"0", "999999", "now"} {
-		synctest.Test(t, func(t *testing.T) {
+		virtual.Bubble(t, func(t *testing.T) {
 			n := newNetwork(t)
 			event := n.entry(2)
 			event.MissedAfter = lie
@@ -150,7 +150,7 @@ func TestALiarCannotChooseWhereAReaderReadsAgain(t *testing.T) {
 }
 
 func TestAStatementGoesToThirteenNodesOfMany(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		const words = "We lay at anchor."
 		n := newNetwork(t)
 		q := n.acknowledgedWith(words)
@@ -176,7 +176,7 @@ func TestAStatementGoesToThirteenNodesOfMany(t *testing.T) {
 }
 
 func TestAnAppealWithNoReceiptGoesToAnotherNodeEachSecond(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		var asked atomic.Int64
 		flooded := func(w http.ResponseWriter, r *http.Request) { asked.Add(1); hangs(w, r) }
 		ctx, cancel := context.WithTimeout(t.Context(), 4500*time.Millisecond)
@@ -189,7 +189,7 @@ func TestAnAppealWithNoReceiptGoesToAnotherNodeEachSecond(t *testing.T) {
 }
 
 func TestAnAppealThatNoNodeAnswersEndsWithItsContext(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
 		if _, err := newNetwork(t).clientInMemory(0, hangs).Appeal(ctx, client.QuestionID("acme", "k"), "a", ""); err == nil {

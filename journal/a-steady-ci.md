@@ -76,7 +76,7 @@ A test in which 16 goroutines fire timers crashed 5 runs of 5.
 | **One thread, while a test is in virtual time** | Chosen. That test passed 5 runs of 5, and a planted race was still found. |
 
 So under the detector these tests run one after another, and `scripts/check` shares the log's tests among five processes. One test of damage then slowed the later ones thirtyfold, since the stores that it leaves open keep retrying on that thread. It now runs after them.
-Older tests that call `synctest.Test` themselves, as in `client`, can meet the same crash. We have not seen one do so.
+We guessed that older tests, which called `synctest.Test` themselves, would not meet that crash. One run of CI then failed so in `web`, so they now call `virtual.Bubble`. A few in `api`, `order` and `judge/desk` still do not.
 
 ## The cores
 

@@ -75,7 +75,7 @@ They use none of the appellant's allowance, so each judge lends a payer eight ea
 - **The lab's checker took a claim that ended as `refuted` for a false disagreement.** No run had met one until the draws changed. The twin had truly fallen, a third of a second after the claim's last review began.
   The checker now wants such a fall among the contract's other records.
 - **We feared that `targeted` had been weakened,** when it missed its limit among 40: 10 of 313 targets were stopped, and 9 may be. Eight of those are hard claims that ended undetermined before this work too. The other two were first hearings whose five seats all lied,
-  and any change of timing draws those anew. On six other seeds the liars passed 4 wrong answers in 1,783 targets, where they had passed 8. That test now runs three times as long, with the same seed and limit.
+  and any change of timing draws those anew. On six other seeds the liars passed 4 wrong answers in 1,783 targets, where they had passed 8. That test then ran three times as long, until [a review](changed-tests.md) undid that.
 
 ## What is left of the slowest 1%
 

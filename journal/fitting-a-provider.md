@@ -78,4 +78,7 @@ Seven default validators read real pages, with a quota of 300 calls a minute eac
 ## Fields that only some servers take
 
 A server that refuses `max_completion_tokens`, or charges for its prompt cache, shows that in its first reply. So those are learned too. A list of vendors by name or address would miss every gateway and every Azure deployment.
-None of this has met a vendor's own service, or a real local server: `scripts/real-model` now gives its validators default settings, but has not been run to its end. The mocks follow the vendors' documents and their users' reports.
+None of this has met a vendor's own service. The mocks follow the vendors' documents and their users' reports.
+
+It has met one real local server. `scripts/real-model` ran to its end once, at commit ef130b0b, with SmolLM3-3B in one slot on three busy cores. Four validators on default settings shared that slot, and settled a claim rightly in a test of 214 s.
+In doctor's exam, whose answers are model-labelled, the model read 37 of 54 reports rightly and 13 wrongly, and 4 replies were refused. Of 24 pages that are silent or disputed, it read 11 rightly and 11 wrongly. So it is still too weak to judge.

@@ -478,7 +478,7 @@ The row took a hearing's age to be the question's date less the hearing's. A que
 The gap was over 3 s in 886 cases, and 73 s at most, since the log can halt between the two blocks. **So `asked_at` no longer bounds when the pages were read.** The moment of sending does, and PROTOCOL now says so.
 
 The row now takes a hearing of the question's own block as new. Equal heights alone would have been looser than before, since a record could put a question into an older hearing's block. So both dates must also fit the blocks on either side,
-and no client may have seen that block's seal before the question was sent. Three new planted lies hold that, and the old one is unchanged. All ten records pass the new row. **Nobody else has yet checked this change.**
+and no client may have seen that block's seal before the question was sent. Three new planted lies hold that, and the old one is unchanged. All ten records pass the new row. [A second reader](changed-tests.md) has since checked this change.
 
 ### Two of the six kinds of traitor were honest
 

@@ -164,7 +164,7 @@ These are one run each of commit 96f1295f, on one set of machines, which were wo
 
 The last validators were again those whose hosts took a tenth to a half of their time. We did not run the quarter more. These machines were short of cores at the peak itself, so it could only have shown that again.
 
-## What stands in the way
+## What stood in the way then
 
 The p99 in one place is 1.6 to 2.0 times its limit, and in regions three times.
 
@@ -173,3 +173,85 @@ The p99 in one place is 1.6 to 2.0 times its limit, and in regions three times.
 2. **A validator still uses a whole core,** and the hall is nearly half of that. A question costs 0.8 to 0.9 of what it did under rules 4, and the aim was half: see [the hall's rows](rows.md) and [what is kept](keeping-for-less.md).
 3. **The models are full during the story.** In sim, that adds about 1.1 s to the p99.
 4. **In regions, half of a block is the wait for its proposal,** and the slowest claims then spend 16 s behind earlier claims on their policies.
+
+## A trace of each block
+
+**The questions, written before the runs.** Over half of a block is the wait for its proposal, and the means of the metrics do not say who waits for whom. Two short runs of 80 s record when each validator reached each stage of each block.
+
+1. In one place, does it help to give the hall less priority than the log, or never to wait for responses? The run changes between the three every twelve blocks.
+2. In three regions, what does a block take once proposers do not wait?
+3. How long does a real seat take from its duty to its vote, and how much of that is its fetches and its model?
+
+[In one place](reports/peak-400-traced-130301.json) the p99 was 27.0 s, and [in regions](reports/peak-400-regions-traced-130302.json) 39.6 s. [The stages of a block](stages-of-a-block.md) has the traces.
+A seat took 1.66 s, of which a fetch took 0.17 s, the model's queue 0.13 s and a call 1.22 s. The hosts took only 1%, and yet the middle machine was up to 88% busy in the story, and 94% in regions.
+
+**Our wrong guess** had been that hearings waited for the budget of seats. None ever did, in any run.
+
+## After the second round of changes
+
+**The question, written before the runs.** Seats now reveal without waiting for their halls, unneeded calls are cancelled, failed rounds are shorter, and a validator allocates a fifth less. What is the p99 in one place and in regions, and what is largest then?
+
+A first try was lost, at a cost of 105 core-hours. Its build had a trial for measuring only, which gave the hall three threads of low priority, and that deadlocked at the first checkpoint. A quick run among four had taken no checkpoint.
+One more machine, by itself, answers a question of [long windows](long-windows.md) that needs twenty quiet minutes.
+
+[The second try](reports/peak-400-seed-130303.json) had a p99 of 24.1 s, though the step had fallen to 0.25 s. The bottleneck had moved to the models. Spare seats now survived a short queue, and up to 77 validators were drawn last.
+So the middle model's queue reached 1.2 s, a seat took 3 s in place of 1.5 s, and a question read 44.1 pages. We did not go on to regions.
+
+## With failures, a quarter more, and in regions
+
+**The questions, written before the runs.** Steering now gives up spare seats sooner when the models fill. None of the following has run at 400 under rules 5, and a simulation does not show what slow machines do to it. On one set of machines:
+
+1. What is the p99 of `peak`, in a run whose validators are all compared?
+2. What is it when a tenth of the validators die, as in `loss`?
+3. What is it when forty lose power in the story, and how soon do they catch up?
+4. Is anything refused with a quarter more of the load, the story and the slots?
+5. What is it in three regions?
+
+[PERFORMANCE.md](../docs/PERFORMANCE.md#on-400-real-validators) has the first four, of commit e79794a7. `peak` kept every limit, and had no violation. **We gave the machines back a moment too soon for the fifth, and lost it.**
+We also stopped `loss` before two machines had checked their records, and its report counts 2,511 gaps in the order and 2,264 short payments. A machine's missing records cause both, but we have not shown that they explain every one.
+
+The table sets `peak` beside the earlier run whose hosts took about as much. They had different machines, so they are no pair.
+
+| | before | now | the limit |
+|---|---|---|---|
+| p99 wait | 26.8 s | **21.2 s** | 13.1 s |
+| typical wait | 13.5 s | 11.6 s | 8.2 s |
+| a batch, from sending to applying | 0.49 s | 0.35 s | 0.13 s |
+| the loop's gain | 0.68 | 0.72 | |
+| **A request: typical, and slowest 1%, s** | | | |
+| to the log, and back with a proof | 1.3, 1.5 | 1.0, 1.4 | |
+| hearings | 6.2, 16.6 | 4.7, 14.3 | |
+| appeal windows | 5.0, 5.1 | 5.0, 5.4 | |
+| appeals | 0.1, 3.9 | 0.1, 1.9 | |
+| behind earlier claims on its policy | 0.9, 3.9 | 0.9, 1.8 | |
+| **A block: half of the validators, 90%, the last, s** | | | |
+| waiting for its proposal | 0.13, 0.14, 0.33 | 0.12, 0.14, 0.25 | |
+| receiving and checking it | 0.038, 0.041, 0.050 | 0.025, 0.030, 0.064 | |
+| prevotes | 0.062, 0.077, 0.20 | 0.049, 0.061, 0.12 | |
+| precommits | 0.046, 0.062, 0.10 | 0.038, 0.050, 0.14 | |
+| from its decision to its duties | 0.16, 1.19, 4.2 | 0.10, 0.41, 3.0 | |
+| **A machine: half, 90%, the last, in percent** | | | |
+| computing, in programs | 47, 52, 57 | 43, 48, 53 | |
+| in the kernel | 15, 17, 19 | 14, 16, 17 | |
+| stolen by its host | 6, 21, 40 | 8, 19, 37 | |
+| idle while a task waited for the disk | 0.4, 0.5, 0.8 | 0.5, 0.6, 0.9 | |
+| idle otherwise, waiting for others | 29, 16, 8 | 34, 22, 10 | |
+| the tunnels' cores, which is sending | 0.5, 0.6, 0.8 | 0.5, 0.6, 0.8 | |
+| a validator's cores | 1.03, 1.14, 1.28 | 0.96, 1.05, 1.17 | |
+
+## What stands in the way
+
+The p99 in one place is 1.6 times its limit. Before the story it is 15 to 16.5 s, and in the story up to 25 s.
+
+1. **Validators on slow machines are drawn last,** 30 to 48 of them in the story. The bars then rise, and the others' models fill up. In [simulation](seats-in-the-story.md), the story took 17 s with half as many laggards, and no steering made up for them.
+2. **They lag because a validator still uses nearly a core.** The hall is bound by [its instructions](instructions.md), and not by memory as we had thought.
+3. **Questions that are read again are now a third of the slowest 1%,** and appealed ones nearly another third. There were 3,382 of the first, where earlier runs had about 1,000, since a divided count on pages that were lately clear is now read again.
+   That rule gained 0.3 s in simulation. It has not been run both ways at 400.
+
+## The two runs that were cut short
+
+**The questions, written before the runs.** Does `loss`, on the same seed and left to finish its checks, have any gap in the order or any short payment? And what is the p99 in three regions? Both run on commit c1e5d799.
+
+With every record checked, `loss` had no gap and no short payment. **But its p99 was 43.7 s, where the first run had 23.9 s.** Its hearings typically took 11.7 s.
+The hosts took less time from these machines, yet a validator used 1.12 cores in place of 0.94, and some of them lacked AVX-512. The two builds differ only in how rulings are paid, so we put it down to the machines. We did not run `peak` in one place on them.
+In three regions the p99 was 41.0 s, which is no better than before.

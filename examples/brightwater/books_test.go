@@ -11,10 +11,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -147,7 +147,7 @@ func (n rivalsNode) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 func TestPayEndsAfterAClaimOnAnotherOwnersPolicy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		filed := claim{ID: client.QuestionID("office", "BW-3"), Reference: "BW-3", Policy: "p", Incident: "latest"}
 		row := filed.question()
 		node := rivalsNode{&record.Request{Kind: record.Ask, App: "office", Key: row.Key, Subject: "p", Body: row.Args, Metadata: row.Metadata}}

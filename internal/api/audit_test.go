@@ -165,9 +165,11 @@ func TestALyingNodeCannotShortenABundle(t *testing.T) {
 func testALyingNodeCannotShortenABundle(t *testing.T) {
 	n := newNetwork(t)
 	_, old := n.curl(0, "GET /v1/audit", "")
-	q := n.settle(4)
+	_, stale := n.curl(0, "GET /v1/audit?nonce=another&from="+n.settle(3)[2].EndedAt.UTC().Format(time.RFC3339Nano), "")
+	q := n.settle(4) // Only the last is new.
 	for what, lie := range map[string]func(*client.AuditStart){
 		"an old period":     func(s *client.AuditStart) { check(t, json.Unmarshal([]byte(old), s)) },
+		"a stale period":    func(s *client.AuditStart) { check(t, json.Unmarshal([]byte(stale), s)) },
 		"too late a start":  func(s *client.AuditStart) { s.Before = q[2] },
 		"too early a start": func(s *client.AuditStart) { s.Before = q[0] },
 		"no start":          func(s *client.AuditStart) { s.Before = nil },

@@ -14,12 +14,12 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // scripted nodes answer with no socket. Nil is a failure.
@@ -82,7 +82,7 @@ func TestAnExportIsOfTheResultThatStands(t *testing.T) {
 	later := same
 	later.EndedAt = later.EndedAt.Add(time.Hour)
 	for stands, taken := range map[*client.Question]bool{&same: true, &later: false} {
-		synctest.Test(t, func(t *testing.T) {
+		virtual.Bubble(t, func(t *testing.T) {
 			err := scripted(func(*http.Request) any { return file }).run(func(ctx context.Context, s session) error {
 				_, err := s.dossier(ctx, stands)
 				return err
@@ -96,7 +96,7 @@ func TestAnExportIsOfTheResultThatStands(t *testing.T) {
 
 func TestOnlySilenceOrAGivenTimeoutEndsAWait(t *testing.T) {
 	for name, flags := range map[string][]string{"ends": nil, "falls silent": nil, "is limited": {"--timeout=2m"}} {
-		synctest.Test(t, func(t *testing.T) {
+		virtual.Bubble(t, func(t *testing.T) {
 			began := time.Now()
 			err := scripted(func(*http.Request) any {
 				time.Sleep(30 * time.Second)

@@ -4,13 +4,14 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestOnlyACrowdOfErrandsWaitsForTheBeat(t *testing.T) {
 	for underWay, want := range map[int]int{crowd - 1: 100, crowd: 3} {
-		synctest.Test(t, func(t *testing.T) {
+		virtual.Bubble(t, func(t *testing.T) {
 			var beat Beat
 			for range underWay {
 				beat.Begin()

@@ -35,6 +35,8 @@ type verdict struct {
 	Rulings []contract.Ruling // see [rulingsOf]
 	Answer  [8]byte           // its mark,
 	Args    [8]byte           // and that of its [contract.Case.AwardArgs]
+
+	TookNothing bool // it awards as much as the old answer did, so it bars no ruling that pays
 }
 
 // refutes reports whether a twin's answer would pay more, pay for another beginning, or close the policy otherwise.
@@ -51,6 +53,10 @@ func (v *verdict) denies(asked *contract.Case, r *certificate.Round) bool {
 	if markOf(asked.AwardArgs()) != v.Args { // Any other answer may then be worth less to it.
 		return differs && paysAny(r)
 	}
+	return v.awardsLessThan(r)
+}
+
+func (v *verdict) awardsLessThan(r *certificate.Round) bool {
 	return slices.ContainsFunc(rulingsOf(r), func(twin contract.Ruling) bool { return twin.Award > v.awardUnder(twin.Terms) })
 }
 
@@ -61,6 +67,7 @@ func paysAny(r *certificate.Round) bool {
 // with returns one that stands for an older one too. It refutes whatever either does.
 func (v *verdict) with(older *verdict) verdict {
 	both := verdict{Hearing: v.Hearing, Edition: v.Edition, Version: v.Version, Spoke: v.Spoke, Fell: v.Fell.Join(older.Fell), Report: v.Report.with(&older.Report)}
+	both.TookNothing = v.TookNothing && older.TookNothing
 	if len(older.Spoke) > 0 {
 		both.Version, both.Spoke = older.Version, older.Spoke
 	}

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // work has n requests each hold a turn for so long, and returns when the last was done.
@@ -26,7 +28,7 @@ func work(t *testing.T, q *Queue, n int, lasts time.Duration, names ...string) t
 
 func TestSlowRequestsGetOnlyTheirShareOfTheTime(t *testing.T) {
 	for _, honest := range [][]string{{"honest", "good.example"}, {"greedy", "good.example"}} {
-		synctest.Test(t, func(t *testing.T) {
+		virtual.Bubble(t, func(t *testing.T) {
 			q := New(1, 1, 1)
 			var greedy sync.WaitGroup
 			greedy.Go(func() { work(t, q, 100, 30*time.Second, "greedy", "bad.example") })
@@ -40,7 +42,7 @@ func TestSlowRequestsGetOnlyTheirShareOfTheTime(t *testing.T) {
 }
 
 func TestOneClientLeavesTurnsFreeAndThoseWhoGiveUpTakeNone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		q := New(4, 3)
 		var greedy sync.WaitGroup
 		greedy.Go(func() { work(t, q, 6, time.Minute, "greedy") })

@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/web/pdf"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 	"github.com/tallyhall/tallyhall/internal/web/source"
@@ -115,7 +116,7 @@ func TestOneSiteCannotTakeEveryWorker(t *testing.T) {
 func TestOneApplicationCannotKeepThePDFWorker(t *testing.T) {
 	f := fetcher(t, Config{})
 	from := func(site string) download { return download{address: &url.URL{Scheme: "https", Host: site}} }
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		f.pool = newPool()
 		var jobs sync.WaitGroup
 		for i := range 50 {
@@ -193,7 +194,7 @@ func TestJobsThatNeverEndLeaveWorkersForOthers(t *testing.T) {
 	from := func(site string) download {
 		return download{address: &url.URL{Scheme: "https", Host: site + ".example"}}
 	}
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		f.pool = newPool()
 		var stuck atomic.Int32
 		for _, in := range []lane{quickLane, slowLane} {
@@ -227,7 +228,7 @@ func TestAFewApplicationsCannotHoldAllTheMemoryForDownloads(t *testing.T) {
 
 func TestPreparingAWorkerTakesNoneOfAPagesTime(t *testing.T) {
 	f := fetcher(t, Config{})
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		f.pool = newPool()
 		ready := time.After(2*pdf.Timeout - time.Second)
 		prepare := func(ctx context.Context) error {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/config"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -31,7 +32,7 @@ func withBusySite(t *testing.T, takes time.Duration, play func(*busySite)) {
 }
 
 func withSiteAt(t *testing.T, rate float64, takes time.Duration, play func(*busySite)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		s := &busySite{t: t, answer: news, fetcher: fetcher(t, Config{Rate: rate, Timeout: config.Duration(defaultTimeout)})}
 		s.fetcher.transport.RegisterProtocol("http", s)
 		for i := range DefaultRate * BurstSeconds { // robots.txt, and what the site may be sent after a rest

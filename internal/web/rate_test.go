@@ -7,8 +7,9 @@ import (
 	"net/url"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestASiteSetsItsRateUpToTheOperatorsCeiling(t *testing.T) {
@@ -33,7 +34,7 @@ func TestASiteSetsItsRateUpToTheOperatorsCeiling(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c.config.Rate = DefaultRate
-			synctest.Test(t, func(t *testing.T) {
+			virtual.Bubble(t, func(t *testing.T) {
 				s := &busySite{t: t, fetcher: fetcher(t, c.config), answer: func(w http.ResponseWriter, r *http.Request) {
 					if r.URL.Path != "/robots.txt" {
 						news(w, r)

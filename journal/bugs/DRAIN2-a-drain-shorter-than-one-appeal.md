@@ -10,6 +10,18 @@ With the same patience of 138 s and a drain of 30 minutes, there was no violatio
 
 **It is open.** `TestADrainOutlastsTheWaitOfOneAppeal` is expected to fail.
 
+**A first answer can outlast the drain too.** The past failure `silent-liars-use-every-second-1105` passes on its own seed, but left one question open on 3 of the 16 seeds from 1105 to 1120. So any change to steering may make it fail.
+With the same patience of 94 s and a drain of 30 minutes, all 16 ended every question, with no violation. Each of the three was divided 6 to 2 with three liars silent, and ended undetermined in its fifth round.
+
+| seed | its stage began at | time that used no patience | its last try outlasted the patience by | it ended at |
+|---|---|---|---|---|
+| 1111 | 12 s | 16 s | 22 s | 143 s |
+| 1112 | 9 s | 6 s | 53 s | 162 s |
+| 1113 | 10 s | 6 s | 28 s | 137 s |
+
+The run stops at about 136 s. The protocol lets seats finish a last try, and takes a silent one to be at work for three readings of 20 s. The drain does not allow for that.
+`TestADrainOutlastsALastTryAmongSilentLiars` is expected to fail. `TestEveryLastTryAmongSilentLiarsEnds` holds the same seeds to a drain that is 90 s longer. The past failure itself is unchanged.
+
 **What should mend it.** The generator should set the patience itself, and add to the drain what the protocol allows the stages of a question. A longer drain alone lengthens the patience too. Either change loosens the limit of every random scenario, so it needs a review of its own. The checker would still hold each stage to its patience.
 
 **To tell it from a real hang,** copy the scenario, set `cluster.patience` to three quarters of the old drain, and lengthen the drain. A real fault then still shows as a violation, as [DRAIN1](DRAIN1-a-stale-excuse-doubles-the-patience.md) does.

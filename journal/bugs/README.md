@@ -115,6 +115,8 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [Y20](Y20-three-watches-that-never-claimed.md): three ways in which a healthy watch never claimed what was owed
 - [Y21](Y21-a-sweep-passed-a-policy-over.md): a sweep passed over a policy, and said that it had asked it
 - [M57](M57-a-quarantine-blinds-a-watch.md): one policy's quarantine blinded the watch of its siblings
+- [RULED1](RULED1-a-ruling-under-a-meaner-offer.md): a ruling pays only a meaner edition's award for an earlier loss
+- [RULED2](RULED2-five-ways-around-a-ruling.md): five ways in which an appeal or a move got around a ruling
 
 ## Overload
 
@@ -283,6 +285,11 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [ST-64](ST-64-beginning-a-founding-again.md): founders could not begin again with their cards once a founding had ended
 - [ST-66](ST-66-an-empty-key-in-the-index.md): the statements' index had a key that its tables may not hold
 - [ST-67](ST-67-a-stand-that-was-left.md): rebooted nodes waited for ever in a round that two of them had left
+- [ST-68](ST-68-an-archive-hid-an-askers-results.md): an archive hid results from the application that had asked
+- [ST-69](ST-69-mended-votes-were-dropped.md): votes that came after their pack was copied were dropped with it
+- [ST-70](ST-70-packs-of-two-histories.md): packs of two histories could be joined
+- [ST-72](ST-72-one-operators-closed-marks.md): one operator's unreadable marks kept every wiped node from the archive
+- [ST-73](ST-73-a-lost-pack-blocks-every-rejoin.md): one lost pack kept every empty disk from joining
 
 ## Keys, changes and recoveries
 
@@ -442,6 +449,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 
 ## Found in the work for speed
 
+- [CLOSE1](CLOSE1-a-late-closing.md): seats may reveal before a closing that steering has missed
 - [MISDATE1](MISDATE1-late-dates-slow-the-clock.md): proposers who date their blocks late slow the network's clock
 - [P1](P1-a-liars-vote-was-remembered-for-honest-ones.md): a liar's vote was remembered for honest ones
 - [P2](P2-a-day-was-taken-from-another-zone.md): a day was taken from a policy in another zone

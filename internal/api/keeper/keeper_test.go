@@ -13,9 +13,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -34,7 +34,7 @@ func (l *lenient) Filed(e *Entry) (bool, error) {
 	return e.Request == r.Digest() && e.Text.Words == text.Words && (i > 0 || !l.late.Load()), nil
 }
 
-func (*lenient) Owner(string) string { return "acme" }
+func (*lenient) Owner(string) (string, error) { return "acme", nil }
 
 func (l *lenient) Keepers(string) record.Keepers {
 	return record.Keepers{All: *cmp.Or(l.keepers.Load(), new([]record.Validator)), Divide: l.divide.Load()}
@@ -158,7 +158,7 @@ func (n *network) find(app string, i int) string {
 
 // The keepers and all who would stand in for them are silent, and the only copy is with the node that carried the text.
 func TestSilentLiarsCannotHideACarriersCopy(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		const liars, carrier, reader = 13, 39, 40
 		r, text := letter(0)
 		dial := func(ctx context.Context, to record.Validator) (Link, error) {
@@ -189,7 +189,7 @@ func TestSilentLiarsCannotHideACarriersCopy(t *testing.T) {
 }
 
 func TestASilentKeeperIsWaitedForOnlyOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		dial := func(ctx context.Context, to record.Validator) (Link, error) {
 			if to == 1 {
 				return nil, errors.New("connection refused")

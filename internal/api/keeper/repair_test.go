@@ -11,9 +11,9 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -133,7 +133,7 @@ func TestTheTextsOfOneWhoLeftAreInherited(t *testing.T) {
 
 // A node that has carried many applications' texts has every validator to repair.
 func TestACarrierGreetsOnlySoManyKeepersASecond(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		const validators, seconds = 400, 60
 		var all []record.Validator
 		for v := range record.Validator(validators) {

@@ -10,10 +10,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // A receiver answers with no socket, so that a test's time can be simulated.
@@ -31,7 +31,7 @@ func (r receiver) RoundTrip(request *http.Request) (*http.Response, error) {
 
 // deliverFor says how a hook stands after so long.
 func deliverFor(t *testing.T, span time.Duration, feed Feed, r receiver) (status *client.WebhookStatus) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		file := filepath.Join(t.TempDir(), "webhooks.json")
 		b, err := Open(file, Config{AllowPrivate: true}, math.MaxInt32, ledgerOf(file), slog.New(slog.DiscardHandler))
 		if err != nil {

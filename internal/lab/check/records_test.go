@@ -7,12 +7,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // Two outcomes on one contract were acknowledged, and the log then halted until
@@ -42,7 +42,7 @@ func TestRecordsAreReadAsOfOneMoment(t *testing.T) {
 		{name: "a witness that fails", first: "accepted fails", second: "final", want: map[Rule]int{InOrder: 1, Ends: 1, Payouts: 1}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtual.Bubble(t, func(t *testing.T) {
 				r := cleanRun(2)
 				r.setup.Deadline, r.events = 0, []Event{*r.event(0, submitted), *r.event(1, submitted)}
 				if c.plant != nil {
@@ -118,7 +118,7 @@ func TestShardsReadAtDifferentMoments(t *testing.T) {
 		{"pending when the second had ended", Pending, ended, map[Rule]int{Ends: 1, InOrder: 1}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			virtual.Bubble(t, func(t *testing.T) {
 				r := cleanRun(2)
 				r.setup.Deadline = 0
 				witness := r.witness(c.first, Final)

@@ -246,9 +246,6 @@ func TestScenariosThatAreTooSlowAmong400KeepTheirLimitsAmong40(t *testing.T) {
 	known.Long(t)
 	for _, name := range []string{"peak", "thrifty", "book", "targeted", "overload"} {
 		s := must(parse(string(scenarios.Source(name))).With(scenario.Overrides{Validators: 40}))
-		if name == "targeted" { // In its own time it has 313 targets. One more lucky draw for the liars is then a tenth of its limit.
-			s.Duration *= 3
-		}
 		if r := play(t, s, options()); len(r.Missed) > 0 {
 			t.Errorf("%s missed %q", name, r.Missed)
 		}

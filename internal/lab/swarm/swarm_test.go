@@ -54,23 +54,26 @@ func TestPastFailures(t *testing.T) {
 	for _, file := range files {
 		t.Run(strings.TrimSuffix(filepath.Base(file), ".yaml"), func(t *testing.T) {
 			t.Parallel()
-			source, err := os.ReadFile(file)
-			if err != nil {
-				t.Fatal(err)
-			}
-			var trial Trial
-			first, _, _ := strings.Cut(string(source), "\n")
-			if trial.LogDelay, err = time.ParseDuration(strings.TrimPrefix(first, "# --log-delay ")); err != nil {
-				t.Fatal(err)
-			}
-			if trial.Scenario, err = scenario.Parse(source); err != nil {
-				t.Fatal(err)
-			}
-			if err := trial.Play(t.Context()).Failure; err != nil {
+			if err := readTrial(t, file).Play(t.Context()).Failure; err != nil {
 				t.Error(err)
 			}
 		})
 	}
+}
+
+func readTrial(t *testing.T, file string) (trial Trial) {
+	source, err := os.ReadFile(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, _, _ := strings.Cut(string(source), "\n")
+	if trial.LogDelay, err = time.ParseDuration(strings.TrimPrefix(first, "# --log-delay ")); err != nil {
+		t.Fatal(err)
+	}
+	if trial.Scenario, err = scenario.Parse(source); err != nil {
+		t.Fatal(err)
+	}
+	return trial
 }
 
 func TestEveryDrawIsAFairScenario(t *testing.T) {
@@ -137,6 +140,32 @@ func TestADrainOutlastsTheWaitOfOneAppeal(t *testing.T) {
 	q.Limits.Patience = s.Patience()
 	if wait := q.Limits.Patience + q.LastHearing(); s.Drain < wait {
 		t.Errorf("the drain is %v, and an appeal may wait for %v", s.Drain, wait)
+	}
+}
+
+// A last try may outlast the patience by a minute, and this trial's drain leaves it about 15 s.
+func TestADrainOutlastsALastTryAmongSilentLiars(t *testing.T) {
+	known.Long(t)
+	known.BugByTiming(t, "DRAIN2", "an acknowledged submission ends")
+	playSilentLiars(t, 0)
+}
+
+// The mark above would also let a question pass that never ends.
+func TestEveryLastTryAmongSilentLiarsEnds(t *testing.T) {
+	known.Long(t)
+	t.Parallel()
+	playSilentLiars(t, 90*time.Second)
+}
+
+// playSilentLiars plays a past failure on three other seeds, with the same patience and so much more drain.
+func playSilentLiars(t *testing.T, more time.Duration) {
+	for seed := int64(1111); seed <= 1113; seed++ {
+		trial := readTrial(t, "testdata/silent-liars-use-every-second-1105.yaml")
+		s := trial.Scenario
+		s.Seed, s.Cluster.Patience, s.Drain = seed, s.Patience(), s.Drain+more
+		if err := trial.Play(t.Context()).Failure; err != nil {
+			t.Fatalf("on seed %d: %v", seed, err)
+		}
 	}
 }
 

@@ -41,6 +41,13 @@ func Test(t *testing.T, body func(*testing.T)) {
 	})
 }
 
+// Bubble is [synctest.Test], for a test that needs no network. Unlike that, it cannot crash the race detector.
+func Bubble(t *testing.T, body func(*testing.T)) {
+	t.Helper()
+	defer spareTheRaceDetector()()
+	synctest.Test(t, body)
+}
+
 // Parallel is [Test], beside the package's other parallel tests.
 // Under the race detector it runs alone, since the whole process then has one thread.
 func Parallel(t *testing.T, body func(*testing.T)) {

@@ -4,13 +4,14 @@ import (
 	"io"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // pipes runs a story about both ends of a pipe, in which each read sees one write.
 func pipes(t *testing.T, story func(t *testing.T, near, far net.Conn)) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		near, far := net.Pipe()
 		defer far.Close()
 		story(t, Writes(near), far)

@@ -4,12 +4,13 @@ import (
 	"io"
 	"net"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestOnlyBytesThatWereWaitedForCauseAPause(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		ours, theirs := net.Pipe()
 		go func() {
 			time.Sleep(time.Second)

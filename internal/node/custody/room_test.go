@@ -6,12 +6,13 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestAJobThatOutgrowsItsRoomIsStopped(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		for writes, want := range map[int]error{400: nil, 1000: syscall.ENOSPC} {
 			var free atomic.Int64
 			free.Store(1000)

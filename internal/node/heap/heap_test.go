@@ -4,8 +4,9 @@ import (
 	"context"
 	"runtime/metrics"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 func TestTheGoalIsSteadyInALargeNetworkAndSmallInASmallOne(t *testing.T) {
@@ -31,9 +32,9 @@ func stopsOfTheWorld() (stops uint64) {
 func TestTheRuntimeKeepsToThePlanWithoutStopping(t *testing.T) {
 	t.Setenv("GOGC", "")
 	t.Setenv("GOMEMLIMIT", "")
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
-		TuneNode(ctx, 20)
+		TuneNode(ctx, 20, true)
 		time.Sleep(time.Second)
 		goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 		metrics.Read(goal)

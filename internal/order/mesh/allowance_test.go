@@ -3,13 +3,14 @@ package mesh
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // The greedy member asks for large frames a thousand times a second, and hangs up on each. The other's are small.
 func TestAGreedyMemberTakesOnlyItsShareOfAnAllowance(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		const perSecond, greedy, honest = 1 << 20, 0, 1
 		a := NewAllowance(perSecond)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -6,13 +6,14 @@ import (
 	"net"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 )
 
 // hearsLate reports whether a mesh gets a frame from a peer whose handshake, or whose frame, comes so late.
 func hearsLate(t *testing.T, m *Mesh, greeting, frame time.Duration) (heard bool) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		near, far := net.Pipe()
 		go func() {
 			time.Sleep(greeting)
