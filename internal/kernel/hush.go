@@ -15,6 +15,9 @@ type Hush struct {
 	_                struct{} `cbor:",toarray"`
 	Commits, Reveals int      // so many of either are worth a look
 
+	// Shortfalls are the rungs whose bars the commitments have yet to reach, highest first. To reach one is worth a look too.
+	Shortfalls [8]shortfall
+
 	// Closing is until when each commitment is closed as it comes, with no look. Its seat is asked for no explanation.
 	Closing certificate.Clock
 
@@ -22,6 +25,38 @@ type Hush struct {
 	// than this, or differs in whether it must be sure.
 	Watched, NeedsSure bool
 	Dissent            int32
+}
+
+// A shortfall says that so many more of the first so many seats must commit, for a bar to be within reach.
+type shortfall struct {
+	_            struct{} `cbor:",toarray"`
+	Seats, Lacks int16
+}
+
+// Await asks for a look once so many more of the first so many seats have committed. Rungs must be given from the lowest up.
+// If there are too many, the lowest two become one, which may bring a look too soon but never too late.
+func (h *Hush) Await(seats, lacks int) {
+	all := &h.Shortfalls
+	for all[0].Seats > 0 && int(all[0].Lacks) >= lacks { // This rung will be reached no later.
+		copy(all[:], all[1:])
+		all[len(all)-1] = shortfall{}
+	}
+	lowest := all[len(all)-1]
+	copy(all[1:], all[:])
+	all[0] = shortfall{Seats: int16(seats), Lacks: int16(lacks)}
+	if lowest.Seats > 0 {
+		all[len(all)-1].Lacks = lowest.Lacks
+	}
+}
+
+// noteCommit counts a seat's commitment, and reports whether that is worth a look.
+func (h *Hush) noteCommit(seat int) (isNews bool) {
+	h.Commits--
+	for i := 0; i < len(h.Shortfalls) && seat < int(h.Shortfalls[i].Seats); i++ {
+		h.Shortfalls[i].Lacks--
+		isNews = isNews || h.Shortfalls[i].Lacks <= 0
+	}
+	return isNews || h.Commits <= 0
 }
 
 // Hush is a move: it keeps a hearing out of [Kernel.Touched] until so many votes have come, or any other news.
@@ -36,9 +71,9 @@ func (k *Kernel) heardCommit(h *Hearing, seat int) {
 		k.timings.Readings = append(k.timings.Readings, Reading{h.template, k.is.Now.Clock - h.steps[seat].since})
 	}
 	h.copy = nil
-	if h.hush.Commits--; k.is.Now.Clock < h.hush.Closing {
+	if isNews := h.hush.noteCommit(seat); k.is.Now.Clock < h.hush.Closing {
 		k.closeSeat(h, seat)
-	} else if h.hush.Commits <= 0 {
+	} else if isNews {
 		k.touch(h)
 	}
 }

@@ -86,3 +86,34 @@ func TestOnlyTheCommitteeIsTimed(t *testing.T) {
 		}
 	}))
 }
+
+func TestACommitmentIsWorthALookOnceItPutsABarWithinReach(t *testing.T) {
+	many := [][2]int{{2, 2}, {4, 3}, {6, 4}, {8, 5}, {10, 6}, {12, 7}, {14, 8}, {16, 9}, {18, 10}, {20, 11}}
+	for name, c := range map[string]struct {
+		rungs [][2]int // seats, and how many of them must commit
+		seats []int    // that do, of which only the last is news
+	}{
+		"seats beyond a rung do not count on it":  {[][2]int{{3, 3}, {8, 7}}, []int{0, 1, 5, 6, 30, 2}},
+		"a higher rung is reached first":          {[][2]int{{3, 3}, {6, 4}}, []int{0, 1, 9, 4, 5}},
+		"a higher rung that lacks fewer":          {[][2]int{{3, 3}, {6, 2}}, []int{0, 5}},
+		"the lowest of too many is not forgotten": {many, []int{19, 0, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, h := hushedHearing(func(certificate.Clock) kernel.Hush {
+				hush := kernel.Hush{Commits: 40, Reveals: 40}
+				for _, r := range c.rungs {
+					hush.Await(r[0], r[1])
+				}
+				return hush
+			})
+			for i, seat := range c.seats {
+				must(w.block(time.Second, func() {
+					w.commit(1, h.Seat(seat).Validator, voteFor(policies["low"].template, 31))
+					if looks := len(w.k.Touched()) > 0; looks != (i+1 == len(c.seats)) {
+						t.Fatalf("after the commitment of seat %d, the need for a look is %v", seat, looks)
+					}
+				}))
+			}
+		})
+	}
+}

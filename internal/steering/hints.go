@@ -32,12 +32,14 @@ func (s *Steering) weighEarly(h *kernel.Hearing, p *plan) bool {
 		s.lookAhead(v, seats)
 		s.excuse(v, p, seats)
 		s.callSeats(h, seats, needed)
+		s.foretell(h, p, &t)
 		v = s.survey(h, p)
 	}
 	if _, covered := o.suffice(v, &t); covered {
 		s.close(h, p)
 	}
-	s.k.Hush(h, kernel.Hush{Commits: s.hush(v, t, false).Commits, Reveals: h.Seats()})
+	hush := s.hush(v, t, false)
+	s.k.Hush(h, kernel.Hush{Commits: hush.Commits, Shortfalls: hush.Shortfalls, Reveals: h.Seats()})
 	p.Alarm = s.now.Clock + shortPause
 	return true
 }

@@ -21,7 +21,7 @@ func TestAClosedLoopMakesBlocksGrowWithWhatTheirBytesCost(t *testing.T) {
 	}
 	freeGain, freeStep, _ := run("rules4,spread=0,apply=0,work=0")
 	realGain, realStep, _ := run("rules4")
-	if freeGain > 0.3 || realGain < 0.5 || realStep < 1.5*freeStep {
+	if freeGain > 0.1 || realGain < freeGain+0.35 || realStep < 1.5*freeStep { // Other seeds give real gains from 0.47 to 0.61.
 		t.Errorf("with free bytes the gain is %.2f and the step %.2f s; with real costs they are %.2f and %.2f s", freeGain, freeStep, realGain, realStep)
 	}
 	if _, step, _ := run("rules4,early=1,rest=0"); step > 0.9*realStep {
