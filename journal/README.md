@@ -80,6 +80,8 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [storage](storage.md) | Sync nothing but the checkpoint, and encode that while later blocks are applied. |
 | [segments](segments.md) | Append history to files, name hearings by digest, and find ids without filters. |
 | [shelf](shelf.md) | Keep on disk only the shelf of the saved checkpoint, and seal it by a sum that needs no rereading. |
+| [archive](archive.md) | Move old history to a folder or a bucket that nobody need trust. |
+| [leaping](leaping.md) | Let an empty disk vote once it has the sealed ids, and fetch old results afterward. |
 | [snapshots](snapshots.md) | Prune the log, and let a node that is far behind verify history forward from any peer. |
 | [changing-the-log](changing-the-log.md) | The log checks a change itself, and a signed header proves which of several signed changes won. Says what past keys can forge. |
 
@@ -129,6 +131,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [What the fixes of rules 4 cost](cost-of-rules-4.md) | 0.2 s of the p99 wait, and 9% of the CPU |
 | [slow-machines](slow-machines.md) | A late validator is drawn last at once, but keeps its seats. The budget was right: the machines were full. |
 | [closing-the-loop](closing-the-loop.md) | A slow block gathers more bytes, and no rig on one machine could show that. Two now do, and the lab reports the loop's gain. |
+| [revealing-ahead](revealing-ahead.md) | A seat reveals when a decided block shows enough commitments, without waiting for its hall. Revealing on a proposal would let a copier gain. |
 | [spreading-ahead](spreading-ahead.md) | The next proposer streams entries before its block is made. It waits for responses only while the hall is light, and one that has stopped is soon passed over. |
 | [a-door-for-the-log](a-door-for-the-log.md) | Nodes refuse a share of new questions while steps are both long and full, and so a surge ends more of them. |
 | [a-budget-of-seats](a-budget-of-seats.md) | Seats are called from a budget that follows the validators' stated speed. It replaced the rules for strain. |
@@ -202,4 +205,5 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [accounting](accounting.md) | What became of each fault that a review of 249af7a7 listed: fixed, open, a limit, or not examined. |
 | [set-aside](set-aside.md) | Features and speed work wait in one commit, while only bugs are mended. Which of their fixes came back. |
 | [one-offs](one-offs.md) | A question with no template has a contract to itself, which follows from its args and goes when it ends. Its quotes are sealed. |
+| [hurricane tracks](tracks.md) | Validators agree on a storm's track once, and each policy measures from its own place. |
 | [retries](retries.md) | A retry is an ordinary claim under a key that names the old one. The ledger pays it once, and the hall keeps nothing for it. |

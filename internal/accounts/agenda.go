@@ -254,7 +254,7 @@ func (s *shift) noteFetch(bytes int) {
 func (b *Books) open(s *shift, c *Contract, ask *Ask) *Refusal {
 	ask.ID, ask.Request = ask.id(), ask.Submission.Request(c.ID).Digest()
 	ask.Contract, ask.Owner = c.ID, c.Owner
-	if _, _, asked := s.questions.Asked(ask.ID, b.Now.Height); asked {
+	if _, _, asked := s.questions.Asked(ask.ID, ask.Request); asked {
 		return nil
 	}
 	v := &visit{questions: s.questions, work: shelfWork}

@@ -105,11 +105,11 @@ func bareStage(t testing.TB) *stage {
 
 func (*stage) Stands(record.QuestionID) (owner string, accepted bool) { return "", false }
 
-func (s *stage) Asked(id record.QuestionID, _ uint64) (record.Digest, string, bool) {
+func (s *stage) Asked(id record.QuestionID, request record.Digest) (bool, string, bool) {
 	if ask := s.asked[id]; ask != nil {
-		return ask.Request, ask.Contract, true
+		return ask.Request == request, ask.Contract, true
 	}
-	return record.Digest{}, "", false
+	return false, "", false
 }
 
 func (s *stage) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refusal) {

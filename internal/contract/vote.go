@@ -21,7 +21,7 @@ type Vote struct {
 // An unpackedVote holds what is worked out once for all who rule on a vote.
 type unpackedVote struct {
 	template   *Template
-	kinds      uint8                   // of its last few voices, two bits for each
+	majority   majority
 	rankings   atomic.Pointer[ranking] // the newest
 	statements []Answer                // see [Vote.statements]
 
@@ -271,9 +271,7 @@ func (t *Template) unpackVote(b []byte) (Vote, error) {
 		return Vote{}, errNoVote
 	}
 	known.statements = v.gather(known.different[:0])
-	for _, voice := range v.Voices {
-		known.kinds = known.kinds<<2 | uint8(voice.Kind)
-	}
+	known.majority = t.majorityOf(v)
 	return v, nil
 }
 

@@ -16,6 +16,9 @@ type folder struct {
 	others  map[uint64]*Question
 
 	room docket
+
+	pages    []byte // its row in the [pagesTable],
+	hasPages bool   // once that has been read
 }
 
 // peekFolder returns a contract's folder, or else an empty one that is good only for looking.

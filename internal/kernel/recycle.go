@@ -72,7 +72,6 @@ var votesRooms = sync.Pool{New: func() any { return new(votesRoom) }}
 func (h *Hearing) roomForVotes() *votesRoom {
 	if h.votesRoom == nil {
 		h.votesRoom = votesRooms.Get().(*votesRoom)
-		*h.votesRoom = votesRoom{}
 	}
 	return h.votesRoom
 }

@@ -99,7 +99,7 @@ func startOver(ctx context.Context, logger *slog.Logger, damage *durable.Damage)
 
 // awaitRebuilt deletes the damaged data once the node has caught up without it, and has read all that replaces it.
 func (n *node) awaitRebuilt(ctx context.Context) error {
-	for !n.caughtUp() {
+	for !n.caughtUp() || n.lacksHistory() {
 		sleep(ctx, 100*time.Millisecond)
 		if ctx.Err() != nil {
 			return ctx.Err()

@@ -32,6 +32,7 @@ func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Questio
 	s.excuse(v, p, seats)
 	p.Stuck, p.Wanted = certificate.Moment{}, 0
 	s.callSeats(v.Hearing, seats, spare)
+	s.foretell(v.Hearing, p, &want.first)
 	s.k.Demand() // On a quiet log, nothing else would show that a seat has yet to see its call.
 }
 

@@ -32,6 +32,7 @@ func (s *Steering) weighEarly(h *kernel.Hearing, p *plan) bool {
 		s.lookAhead(v, seats)
 		s.excuse(v, p, seats)
 		s.callSeats(h, seats, needed)
+		s.foretell(h, p, &t)
 		v = s.survey(h, p)
 	}
 	if _, covered := o.suffice(v, &t); covered {

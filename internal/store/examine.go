@@ -47,9 +47,7 @@ func (s *Store) ReadAll(rest func() error) (err error) {
 // readSome returns the key to go on from, or nil.
 func (s *Store) readSome(from []byte) (next []byte, err error) {
 	const betweenRests = 256
-	s.expiring.RLock()
-	defer s.expiring.RUnlock()
-	err = s.iterate(&pebble.IterOptions{LowerBound: from}, func(it *pebble.Iterator) error {
+	err = s.onDisk(&pebble.IterOptions{LowerBound: from}, func(it *pebble.Iterator) error {
 		for read, more := 0, it.First(); more; read, more = read+1, it.Next() {
 			if read == betweenRests {
 				next = bytes.Clone(it.Key())

@@ -116,6 +116,8 @@ func checkStore(ctx context.Context, h, still *home.Home, base, head, had uint64
 		switch reach, err := replica.ReachOf(s); {
 		case err != nil:
 			return err
+		case s.Hole().Exists():
+			return errors.New("it has yet to fetch some old results")
 		case head == 0:
 			return errors.New("its log has no block")
 		case head < had:

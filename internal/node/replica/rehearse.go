@@ -10,7 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
-	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
 )
 
 // A block is known two rounds of voting before it is decided, and a node has
@@ -34,7 +34,9 @@ func (p *preview) shows(raw order.Block, e *Epoch) bool {
 // need not. It takes one core, and leaves the rest to the vote.
 func (in *Inspector) Preview(raw order.Block) *Block {
 	p := &preview{raw: raw, epoch: in.ahead.Load()}
-	p.block = sync.OnceValue(func() *Block { return in.inspect(in.newBlock(raw, p.epoch), raw.Entries, 1) })
+	b := in.newBlock(raw, p.epoch)
+	b.holders.Add(1) // for this caller, as well as that of Inspect
+	p.block = sync.OnceValue(func() *Block { return in.inspect(b, raw.Entries, 1) })
 	in.preview.Store(p)
 	return p.block()
 }
@@ -43,7 +45,7 @@ func (in *Inspector) Preview(raw order.Block) *Block {
 type rehearsal struct {
 	done     bool
 	seals    []seal.Seal
-	archived map[record.QuestionID]store.Location // the questions that it asks or appeals; zero for one that has not ended
+	archived map[record.QuestionID]ids.Value // the questions that it asks or appeals; zero for one that has not ended
 }
 
 // Rehearse readies a block for Apply, if it is the next one.
@@ -109,7 +111,7 @@ func (r *Replica) sealsOf(block *Block) []seal.Seal {
 	return r.collector.Rehearse(block.shares, block.brought()...)
 }
 
-func (r *Replica) lookUp(batches []record.Verified) map[record.QuestionID]store.Location {
+func (r *Replica) lookUp(batches []record.Verified) map[record.QuestionID]ids.Value {
 	var asked []record.QuestionID
 	for _, batch := range batches {
 		for i := 0; i < len(batch.Requests) && len(asked) < maxAhead; i++ {
@@ -122,11 +124,18 @@ func (r *Replica) lookUp(batches []record.Verified) map[record.QuestionID]store.
 			}
 		}
 	}
-	archived, _ := r.store.LocateAll(asked) // if the disk has failed, the hall will find out
+	values, err := r.store.Locate(asked...)
+	if err != nil {
+		return nil // The hall will find out.
+	}
+	archived := make(map[record.QuestionID]ids.Value, len(asked))
+	for i, id := range asked {
+		archived[id] = values[i]
+	}
 	latest := r.latest.Load()
-	for _, q := range latest.ended { // The store may not have these yet.
+	for i, q := range latest.ended { // The store may not have these yet.
 		if _, isAsked := archived[q.ID]; isAsked {
-			archived[q.ID] = store.Location{Height: latest.height, Request: q.Request}
+			archived[q.ID] = latest.indexed(i)
 		}
 	}
 	return archived

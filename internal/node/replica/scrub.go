@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -41,7 +42,7 @@ func (r *Replica) checkCheckpoint(saved io.Reader) (Label, error) {
 	if err != nil || record.Digest(sum.Sum(nil)) != label.Sum || !bytes.Equal(label.Proof.Statement, record.Encode(label.Statement())) {
 		return label, r.store.Fail(durable.Corruptf("its checkpoint is not one that was sealed"))
 	}
-	return label, r.checkHeight(label.Proof.Height)
+	return label, unlessElsewhere(r.checkHeight(label.Proof.Height))
 }
 
 // checkShelf makes sure that the shelf is that of a checkpoint, as far as can be told without reading its rows.
@@ -75,11 +76,9 @@ func (r *Replica) scrubIDs(ctx context.Context, rest func(context.Context) error
 	if saved == nil {
 		return err
 	}
-	var sealed store.IDSum
 	_, labelErr := ReadLabel(saved)
-	start, err := io.ReadAll(io.LimitReader(saved, 2*int64(len(sealed.Sum))))
-	_, decodeErr := record.DecodeFirst(start, &sealed)
-	if err := errors.Join(labelErr, err, decodeErr, saved.Close(), rows.Close()); err != nil {
+	sealed, err := ReadIDSum(saved)
+	if err := errors.Join(labelErr, err, saved.Close(), rows.Close()); err != nil {
 		return r.store.Fail(err)
 	}
 	found, err := r.store.SumIDs(sealed.Through, func() error { return rest(ctx) })
@@ -119,11 +118,14 @@ func (r *Replica) scrubHeights(ctx context.Context, rest func(context.Context) e
 
 func (r *Replica) scrub(ctx context.Context, after, through uint64, rest func(context.Context) error) error {
 	for {
-		height, err := r.store.NextSealed(after + 1)
-		if err != nil || height == 0 || height > through {
-			return err
+		if hole := r.store.Hole(); hole.Exists() && after >= hole.After.Height {
+			after = max(after, hole.Last.Height)
 		}
-		if err := r.checkHeight(height); err != nil {
+		height, err := r.store.NextSealed(max(after, r.store.Floor()) + 1)
+		if err != nil || height == 0 || height > through {
+			return unlessElsewhere(err)
+		}
+		if err := unlessElsewhere(r.checkHeight(height)); err != nil {
 			return err
 		}
 		if err := rest(ctx); err != nil {
@@ -133,13 +135,21 @@ func (r *Replica) scrub(ctx context.Context, after, through uint64, rest func(co
 	}
 }
 
+// unlessElsewhere lets a check pass over what is not on the disk.
+func unlessElsewhere(err error) error {
+	if store.IsElsewhere(err) {
+		return nil
+	}
+	return err
+}
+
 // checkHeight holds a sealed height, with its results and their indexes, to its seal.
 func (r *Replica) checkHeight(height uint64) error {
-	before, ended, err := r.sealedBefore(height)
+	before, ended, err := sealedBefore(r.store, height)
 	if err != nil {
 		return err
 	}
-	level, err := r.sealedLevel(height)
+	level, err := sealedLevel(r.store, height)
 	if err != nil {
 		return err
 	}
@@ -168,21 +178,21 @@ func (r *Replica) checkHeight(height uint64) error {
 }
 
 // sealedLevel is for a height that the store itself says was sealed. Only then is a missing level damage.
-func (r *Replica) sealedLevel(height uint64) (store.Level, error) {
-	level, err := r.store.Level(height)
+func sealedLevel(from *store.Store, height uint64) (store.Level, error) {
+	level, err := from.Level(height)
 	if errors.Is(err, store.ErrNoLevel) {
-		err = r.store.Fail(durable.Corruptf("height %d was sealed, and its leaves are missing", height))
+		err = from.Fail(durable.Corruptf("height %d was sealed, and its leaves are missing", height))
 	}
 	return level, err
 }
 
 // sealedBefore returns the link that a height should have, and the results up to there.
-func (r *Replica) sealedBefore(height uint64) (link record.Link, ended uint64, err error) {
-	link.Height, err = r.store.SealedBefore(height)
+func sealedBefore(from *store.Store, height uint64) (link record.Link, ended uint64, err error) {
+	link.Height, err = from.SealedBefore(height)
 	if err != nil || link.Height == 0 {
 		return link, 0, err
 	}
-	level, err := r.sealedLevel(link.Height)
+	level, err := sealedLevel(from, link.Height)
 	if err != nil {
 		return link, 0, err
 	}
@@ -207,11 +217,18 @@ func (r *Replica) checkResult(level store.Level, before uint64, stored store.Res
 		byContract = next.Location
 		return false
 	})
-	byOwner := r.previous(result.Owner, seq+1)
+	var byOwner uint64
+	ownerErr := r.store.OfOwner(result.Owner, seq+1, func(found uint64) bool {
+		byOwner = found
+		return false
+	})
 	votes, err := r.store.Record(stored)
-	switch {
-	case errors.Join(idErr, contractErr, err, r.store.Err()) != nil:
-		return r.store.Err()
+	if store.IsElsewhere(contractErr) {
+		byContract, contractErr = want, nil
+	}
+	switch err := cmp.Or(r.store.Err(), idErr, contractErr, ownerErr, err); {
+	case err != nil:
+		return err
 	case byID.Location != want || byContract != want || byOwner != seq:
 		return r.store.Fail(durable.Corruptf("result %d is missing from an index", seq))
 	case votes != nil && !result.Covers(votes):

@@ -17,6 +17,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
 )
 
 func tireless(context.Context) error { return nil }
@@ -145,7 +146,7 @@ func TestAScrubHoldsEveryResultToItsSeal(t *testing.T) {
 func TestAScrubHoldsTheIndexOfIDsToTheCheckpoint(t *testing.T) {
 	s := settled(t)
 	s.must(s.scrubIDs(t.Context(), tireless))
-	s.ids.Add(record.QuestionFor("app", "one that the index lacks"), 1)
+	s.ids.Add(record.QuestionFor("app", "one that the index lacks"), ids.NewValue(1, record.Digest{}, record.Digest{}))
 	for range 2 { // The first may have been taken already.
 		for s.block(s.shares()...).Checkpoint == nil {
 		}

@@ -35,10 +35,14 @@ func (b *Bars) pass(agreed, answered ballot.Set, needsSure bool) Tally {
 	t := b.open(agreed, needsSure)
 	// Where opinion is even, some small rung would pass by luck. So the answers
 	// beyond a rung must not put those who agree under the floor.
-	if agreed.Len() < (ballot.Strictness{}).Floor(answered.Len()) {
+	agreeing := agreed.Len()
+	if agreeing < (ballot.Strictness{}).Floor(answered.Len()) {
 		return t
 	}
 	passes := func(r ballot.Rung) bool {
+		if agreeing < r.Bar {
+			return false
+		}
 		return agreed.Below(r.Seats) >= r.Bar && b.Diverse(agreed, r.Seats)
 	}
 	t.Sure = b.decideAt(&t, b.Ladders.Sure.From(b.LeastSeats), passes)

@@ -15,6 +15,8 @@ import (
 const (
 	mostOpen     = 6  // files that can be appended to: both series, at the head, just behind it, and where a gap is being mended
 	mostUnsynced = 64 // files that are finished, and wait to be closed
+
+	cachedRecords = 32 << 20 // bytes at the end of a file of records, which the system keeps in memory
 )
 
 // A Dir is a directory of segments. Read, Sync, Files and Remove may run beside anything, and the other methods one at a time.
@@ -125,6 +127,9 @@ func (d *Dir) write(t *tail) error {
 	}
 	_, err := t.file.Write(t.pending)
 	t.size, t.pending = t.size+int64(len(t.pending)), t.pending[:0]
+	if t.name.Series == Records {
+		pebblefs.Uncache(t.file, t.size-cachedRecords)
+	}
 	return err
 }
 
