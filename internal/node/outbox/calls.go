@@ -35,6 +35,15 @@ func (o *Outbox) LastCall() {
 	o.call(true)
 }
 
+// Flush sends what is ready, however little that is.
+func (o *Outbox) Flush() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.due.IsZero() {
+		o.sendBy(time.Now())
+	}
+}
+
 // isWorthABatch reports whether what is ready would hold up the next block for longer than
 // every node takes to check one more signature. See journal/spreading-ahead.md.
 func (o *Outbox) isWorthABatch() bool {

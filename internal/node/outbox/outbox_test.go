@@ -377,6 +377,21 @@ func TestANodeWhoseResponsesAreAwaitedSendsOneBatchABlock(t *testing.T) {
 	})
 }
 
+func TestAFlushSendsEvenOneRecordThatMissedTheResponse(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		d.Say(share(d.height))
+		d.sent(linger, 1)
+		d.Say(commit(1))
+		d.LastCall()
+		d.sent(linger, 0)
+		d.Flush()
+		d.sent(0, 1)
+		d.Flush()
+		d.sent(linger, 0)
+	})
+}
+
 func TestMuchThatIsReadyLeavesAheadOfTheResponse(t *testing.T) {
 	run(t, func(d *rig) {
 		d.greet()

@@ -42,6 +42,7 @@ type Inspector struct {
 	signedFor atomic.Pointer[record.Network] // likewise
 	preview   atomic.Pointer[preview]
 	responses responses
+	offers    offers
 	passed    *lru.Cache[signature, pass]
 	keys      *lru.Cache[signer, ed25519.PublicKey] // those that the hall lately asked about
 	wary      [hall.MaxValidators]atomic.Uint64     // by validator: until which height
@@ -117,15 +118,18 @@ func (in *Inspector) Check(entry []byte) error {
 	if in.hasPassed(entry, e, signedFor) {
 		return nil
 	}
-	batch, err := record.Open(entry, signedFor, e.keys)
-	if err == nil {
-		in.responses.onOffer(batch.Batch)
-		for _, share := range e.sharesIn(batch) {
-			in.Forerunner.Offered(batch.From, share)
-		}
-		in.passed.Add(signature(entry), pass{sha256.Sum256(entry), e, signedFor})
+	batch, err := record.Peek(entry)
+	if err != nil {
+		return err
+	} else if !in.offers.genuine(batch.Signing(entry, signedFor, e.keys), e.Size()) {
+		return record.ErrForged
 	}
-	return err
+	in.responses.onOffer(batch)
+	for _, share := range e.sharesIn(record.Verified{Batch: batch}) {
+		in.Forerunner.Offered(batch.From, share)
+	}
+	in.passed.Add(signature(entry), pass{sha256.Sum256(entry), e, signedFor})
+	return nil
 }
 
 func (in *Inspector) hasPassed(entry []byte, e *Epoch, signedFor record.Network) bool {
