@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/node/outbox"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -50,7 +50,7 @@ func (n *node) Decided(block *replica.Block, applied replica.Applied) error {
 	n.outbox.Weigh(block.Entries)
 	n.outbox.Applied(block.Height, n.arrivals(block), behind)
 	if n.outbox.Greeted() {
-		n.work(applied, behind || n.working.Load() == nil && n.log.Head() > block.Height+leastLag)
+		n.work(block, applied, behind || n.working.Load() == nil && n.log.Head() > block.Height+leastLag)
 	}
 	n.desk.Then(judged)
 	return nil
@@ -67,6 +67,7 @@ func (n *node) Rooted(link record.Link) {
 func (n *node) arrivals(block *replica.Block) (own []outbox.Arrival) {
 	for i, batch := range block.Batches {
 		if batch.From == n.home.Settings.Self {
+			order.Trace("landed", int64(block.Height), len(block.Entries[i]))
 			own = append(own, outbox.Arrival{Entry: block.Entries[i], Batch: batch.Batch})
 		}
 	}
@@ -76,7 +77,7 @@ func (n *node) arrivals(block *replica.Block) (own []outbox.Arrival) {
 // work does this validator's part after a block. While it is far behind, the
 // ballots that it reads of are long decided, so it drops the tasks that it had and takes no others;
 // once it has caught up, it asks the hall for what is outstanding.
-func (n *node) work(applied replica.Applied, behind bool) {
+func (n *node) work(block *replica.Block, applied replica.Applied, behind bool) {
 	now, duties := applied.Effects.Now, applied.Effects.Duties
 	wasWorking := n.working.Load() != nil
 	if behind {
@@ -84,7 +85,7 @@ func (n *node) work(applied replica.Applied, behind bool) {
 			n.logger.Warn("fell behind the log", "height", now.Height, "log", n.log.Head())
 			n.desk.DropTasks()
 		}
-		n.assign(now, releases(duties))
+		n.assign(block, &applied.Effects, releases(duties))
 		return
 	}
 
@@ -98,18 +99,11 @@ func (n *node) work(applied replica.Applied, behind bool) {
 		n.sign(n.replica.Unsealed()...)
 	}
 	n.post.fresh = false
-	n.assign(now, duties)
+	n.assign(block, &applied.Effects, duties)
 }
 
 func releases(duties []kernel.Duty) []kernel.Duty {
 	return slices.DeleteFunc(slices.Clone(duties), func(d kernel.Duty) bool { return d.Kind != kernel.Release })
-}
-
-func (n *node) assign(now certificate.Moment, duties []kernel.Duty) {
-	if n.hooks.Duties != nil {
-		duties = n.hooks.Duties(now, duties)
-	}
-	n.desk.Assign(now.Clock, duties)
 }
 
 // foresee has the judge begin on seats to which the log is about to call it. Any goroutine may call it.

@@ -29,6 +29,7 @@ type app struct {
 }
 
 func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	Trace("prep", req.Height, int(a.round()))
 	draft := a.gossip.draftAt(position{req.Height, a.round()})
 	if draft != nil {
 		draft.addLastCommit(a.lastCommit())
@@ -41,6 +42,7 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	if a.round() == 0 {
 		a.notebook.opening = req.Height
 	}
+	Trace("gath", req.Height, int(a.round()))
 	share, m := backOff(MaxBlockBytes, a.round()), a.openMotion()
 	moving := m != nil && m.follows.first <= req.Height
 	if moving {
@@ -73,6 +75,7 @@ func (a *app) PrepareProposal(_ context.Context, req *abci.RequestPrepareProposa
 	if draft != nil {
 		draft.finish(txs)
 	}
+	Trace("chose", req.Height, len(txs))
 	return &abci.ResponsePrepareProposal{Txs: txs}, nil
 }
 
@@ -97,6 +100,7 @@ func withDemanded(taken, demanded [][]byte, room int) [][]byte {
 // ProcessProposal refuses a block that breaks what Block promises to readers, or leaves out what was demanded.
 // What the entries say is the readers' business.
 func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposal) (*abci.ResponseProcessProposal, error) {
+	Trace("pp", req.Height, int(a.round()))
 	numbers := len(a.chain.after(req.Height - 1).members) // Newcomers may send their nonces early.
 	stamp, stamped := stampOf(req.Txs, req.Time)
 	timely := a.timely(stamp)
@@ -143,6 +147,8 @@ func (a *app) hadPolka(hash []byte) bool {
 
 func (a *app) FinalizeBlock(_ context.Context, req *abci.RequestFinalizeBlock) (*abci.ResponseFinalizeBlock, error) {
 	block := a.chain.block(req.Height, req.Time, req.ProposerAddress, req.Txs)
+	Trace("dec", req.Height, len(req.Txs))
+	setTrial(req.Height)
 	a.decided, a.busy = a.glance(), len(block.Entries) > 0
 	a.cfg.Watch.Decided(block, time.Since(a.progress.get().heightSince))
 	a.recent.add(block)
@@ -190,6 +196,7 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	}
 	if was := a.progress.get(); rs.Height == was.height && rs.Round > was.round {
 		a.cfg.Watch.RoundFailed()
+		Trace("fail", rs.Height, int(rs.Round))
 	}
 	if rs.Step == cstypes.RoundStepPropose {
 		a.releaseStaleLock()
@@ -201,6 +208,7 @@ func (a *app) onStep(rs cstypes.RoundState) {
 		a.cfg.Lasts(uint64(rs.Height - 1))
 	}
 	if rs.Step == cstypes.RoundStepCommit {
+		Trace("commit", rs.Height, int(rs.Round))
 		a.skipDelayMetrics()
 	}
 	if lock := a.signer.forgottenLock(); lock != nil && lock.Height == rs.Height {
@@ -210,8 +218,11 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	// Gossip must be ready for a position before peers are told of it.
 	a.gossip.onStep(&rs)
 	a.progress.advance(&rs, a.courier.silent)
-	if rs.Round == 0 && rs.Step == cstypes.RoundStepPropose {
-		go a.courier.watchProposer(position{height: rs.Height})
+	if rs.Step == cstypes.RoundStepNewHeight {
+		a.gossip.takeEarly()
+	}
+	if rs.Round < watchedRounds && rs.Step == cstypes.RoundStepPropose {
+		go a.courier.watchProposer(position{rs.Height, rs.Round})
 	}
 	// After a block with entries every peer begins the first round untold.
 	foreseen := a.busy && rs.Round == 0 && rs.Step == cstypes.RoundStepPropose
@@ -225,12 +236,18 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	if rs.Step == cstypes.RoundStepNewHeight && (a.busy || a.pool.hasOwn() || a.ownMotion() != nil) {
 		signal(a.work)
 	}
+	if rs.Step == cstypes.RoundStepNewHeight && a.busy && a.progress.config.TimeoutCommit == 0 && bytes.Equal(a.proposer(), a.address) {
+		beginRound(a.consensus, rs.Height) // Its timers would each wait for a thread, just as the reader takes them all.
+	}
 }
 
 func (c *Comet) isOwn(v *types.Vote) bool { return bytes.Equal(v.ValidatorAddress, c.address) }
 
 func (a *app) onVote(v *types.Vote) {
 	own := a.isOwn(v)
+	if own {
+		Trace("vote", v.Height, int(v.Type)+10*int(v.Round))
+	}
 	if own && a.signer.hasNotSigned(v) {
 		a.signer.onStrayVote(v)
 	}

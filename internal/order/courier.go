@@ -315,6 +315,7 @@ func (c *courier) receive(link *mesh.Link, f frame) error {
 	case !isNonce(tx) && !isEntry(tx):
 		return errMalformed
 	case link.Member != c.cfg.Self && c.admissible(link.Member, tx):
+		Trace("offer", f.at().height, link.Member)
 		_ = c.pool.add(link.Member, f.at().height, tx, f.kind() == kindUrgent) // If full, it is offered again.
 		return nil
 	}

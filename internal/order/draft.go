@@ -206,6 +206,7 @@ func (d *draft) propose() {
 		d.keepOutline(s, f)
 		s.tried = true
 	}
+	Trace("made", d.at.height, d.size())
 	d.tellMade()
 	d.shelve(newFrame(kindProposal, d.at, encode(d.proposal.ToProto())))
 	d.holdWhole(d.at, d.parts)
