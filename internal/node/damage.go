@@ -16,9 +16,13 @@ import (
 
 const (
 	scrubHaste = 10 * time.Second // of work at full speed after a start, which is all of a small store, even on a busy machine
-	scrubRest  = 100              // times as long as it has worked, from then on
 	scrubNap   = time.Second      // the longest rest, since time in which the process stood still looks like work
 	scrubPause = 10 * time.Minute // between two passes over everything
+
+	// From then on it takes a share of one core. That is scrubAResult for each new result, which is about twice what one
+	// costs, so it reads history faster than that grows. At the peak the share is 3%.
+	leastScrubShare, mostScrubShare = 0.01, 0.1
+	scrubAResult                    = 15 * time.Microsecond
 
 	// rebuildBackoff is waited for each damaged copy but the first, so that a disk
 	// that spoils all it is given does not keep the peers busy.
@@ -28,18 +32,18 @@ const (
 // scrub reads all the data over and over, so that damage is found while the peers
 // can still repair it, and not when a result is wanted.
 func (n *node) scrub(ctx context.Context) error {
-	worked, began := -scrubHaste, time.Now()
+	worked, began, growth := -scrubHaste, time.Now(), growth{ended: n.replica.EndedCount(), since: time.Now()}
 	rest := func(ctx context.Context) error {
 		worked += time.Since(began)
 		if worked > time.Millisecond {
-			sleep(ctx, restAfter(worked))
+			sleep(ctx, restAfter(worked, growth.rate(n.replica.EndedCount(), time.Now())))
 			worked = 0
 		}
 		began = time.Now()
 		return ctx.Err()
 	}
 	for pass := 0; ; pass++ {
-		if err := n.readAll(ctx, rest); err != nil {
+		if err := n.skim(ctx, rest); err != nil {
 			return err
 		}
 		n.metrics.scrubs.Inc()
@@ -54,11 +58,19 @@ func (n *node) scrub(ctx context.Context) error {
 	}
 }
 
-func (n *node) readAll(ctx context.Context, rest func(context.Context) error) error {
-	if err := n.replica.Scrub(ctx, rest); err != nil {
+func (n *node) skim(ctx context.Context, rest func(context.Context) error) error {
+	if err := n.replica.Skim(ctx, rest); err != nil {
 		return err
 	}
 	return n.log.Scrub(ctx, rest)
+}
+
+// readAll checks everything thoroughly, and at full speed.
+func (n *node) readAll(ctx context.Context) error {
+	if err := n.replica.Scrub(ctx, context.Context.Err); err != nil {
+		return err
+	}
+	return n.log.Scrub(ctx, context.Context.Err)
 }
 
 // followSuspicions reads all the data at once when a backup has met damage. That was in a copy, which proves nothing of the original.
@@ -69,7 +81,7 @@ func (n *node) followSuspicions(ctx context.Context) error {
 			n.logger.Warn("a backup has failed its check; reading all the data", "error", reason)
 			sleep(ctx, time.Second) // so that the operator is told why before the node starts over
 			n.store.Forget()
-			if err := n.readAll(ctx, context.Context.Err); err != nil {
+			if err := n.readAll(ctx); err != nil {
 				return err
 			}
 		case <-ctx.Done():
@@ -78,7 +90,26 @@ func (n *node) followSuspicions(ctx context.Context) error {
 	}
 }
 
-func restAfter(worked time.Duration) time.Duration { return min(scrubRest*worked, scrubNap) }
+func restAfter(worked time.Duration, resultsASecond float64) time.Duration {
+	share := min(max(resultsASecond*scrubAResult.Seconds(), leastScrubShare), mostScrubShare)
+	return min(time.Duration(float64(worked)/share), scrubNap)
+}
+
+// A growth measures how fast results are added.
+type growth struct {
+	ended     uint64
+	since     time.Time
+	perSecond float64
+}
+
+// rate returns the results a second, over the last few seconds.
+func (g *growth) rate(ended uint64, now time.Time) float64 {
+	const window = 10 * time.Second
+	if elapsed := now.Sub(g.since); elapsed >= window {
+		*g = growth{ended, now, float64(ended-g.ended) / elapsed.Seconds()}
+	}
+	return g.perSecond
+}
 
 // startOver marks a damaged database, and runs this program again in the same
 // process. Nothing less would be rid of a database that has failed while open, or
@@ -99,7 +130,7 @@ func startOver(ctx context.Context, logger *slog.Logger, damage *durable.Damage)
 
 // awaitRebuilt deletes the damaged data once the node has caught up without it, and has read all that replaces it.
 func (n *node) awaitRebuilt(ctx context.Context) error {
-	for !n.caughtUp() {
+	for !n.caughtUp() || n.lacksHistory() {
 		sleep(ctx, 100*time.Millisecond)
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -109,7 +140,7 @@ func (n *node) awaitRebuilt(ctx context.Context) error {
 	if custody.Copies(n.home) == 0 {
 		return nil
 	}
-	if err := n.readAll(ctx, context.Context.Err); err != nil {
+	if err := n.readAll(ctx); err != nil {
 		return err
 	}
 	if err := n.awaitRecords(ctx); err != nil {
