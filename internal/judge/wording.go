@@ -198,9 +198,9 @@ func (j *Judge) firstReply(t *task, q *query) *Call {
 		return q.first
 	}
 	c := j.nth(t, q, 0)
-	j.calls.await(t, c)
+	j.awaitCall(t, c)
 	for n := 1; !c.over() && n < j.racers(t, q); n++ {
-		j.calls.await(t, j.nth(t, q, n))
+		j.awaitCall(t, j.nth(t, q, n))
 	}
 	for _, raced := range q.calls {
 		if raced != nil && raced.phase == done {

@@ -12,8 +12,8 @@
 // pruned past that, it fetches a snapshot and starts again from there.
 //
 //	starting        node.go log.go address.go hooks.go
-//	each block      follow.go timetable.go work.go seals.go epochs.go checkpoints.go records.go
-//	too far behind  rescue.go
+//	each block      follow.go timetable.go work.go seals.go epochs.go checkpoints.go records.go archive.go
+//	too far behind  rescue.go backfill.go
 //	when it breaks  damage.go forks.go halt.go
 //	what it serves  serve.go backend.go proofs.go metrics.go commands.go orders.go calls.go
 package node
@@ -38,6 +38,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/judge/lookout"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
@@ -48,6 +49,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/archive"
 	"github.com/tallyhall/tallyhall/internal/web"
 )
 
@@ -58,7 +60,8 @@ type node struct {
 	metrics *metrics
 
 	store     *store.Store
-	cold      *store.Cold // nil if old vote records are dropped
+	cold      *store.Cold      // nil if old vote records are dropped
+	archive   *archive.Archive // nil if there is none
 	replica   *replica.Replica
 	log       *order.Comet
 	outbox    *outbox.Outbox
@@ -77,6 +80,8 @@ type node struct {
 	fetched    *snapshot.Snapshot             // to be installed
 	peerAtWork atomic.Bool                    // see [snapshot.Donor.AtWork]
 	forgone    atomic.Uint64                  // see [api.Health]
+
+	archiveFailing, adoptionFailing atomic.Bool // at the last try
 
 	address     address // that the epochs on file gave it
 	beganAdrift bool    // it could not listen there. Its original may be running, so it does no work until it votes.
@@ -97,8 +102,9 @@ type node struct {
 	comparisons   peerLimiter
 	backingUp     sync.Mutex
 	copying       sync.Mutex // held for a backup's copies, between which the log must not be pruned
-	oldRecords    sync.Mutex // or one that came during a move to cold storage could be dropped uncopied
+	oldRecords    sync.Mutex // or one that came during a move to cold storage or the archive could be dropped uncopied
 
+	lookout     sharedLookout
 	signed      func()                    // lets the outbox go on, once the block being applied has its share
 	proposals   chan order.Block          // the latest
 	flooded     chan []byte               // see [node.onFlooded]
@@ -136,9 +142,13 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 		damagedAt = time.Now().Unix()
 	}
 	cold := coldRecords(h)
+	archived, err := h.OpenArchive("node")
+	if err != nil {
+		return fail(ctx, logger, err)
+	}
 	for {
 		n := newNode(h, hooks, logger)
-		n.damagedAt, n.knownRecovery, n.cold = damagedAt, recovered, cold
+		n.damagedAt, n.knownRecovery, n.cold, n.archive = damagedAt, recovered, cold, archived
 		n.rebuilding.Store(damaged > 0)
 		err := n.live(ctx)
 		switch {
@@ -162,6 +172,7 @@ func newNode(h *home.Home, hooks Hooks, logger *slog.Logger) *node {
 		flooded: make(chan []byte, maxFlooded),
 	}
 	n.keeper, n.accessLog = n.newKeeper(), accesslog.New(h.AccessLogFile(), accessLogBytes)
+	n.lookout.Lookout = lookout.New(h.Settings.Self)
 	n.moved.Store(new(time.Now()))
 	return n
 }
@@ -197,6 +208,9 @@ func (n *node) live(ctx context.Context) (err error) {
 	}
 	n.store.Halt = func(err error) { n.abort(ctx, err) }
 	defer func() { err = cmp.Or(err, n.store.Close()) }()
+	if err := n.useArchive(); err != nil {
+		return err
+	}
 	if n.replica, err = replica.Open(h.Network, h.Genesis, h.Settings.Self, n.store); err != nil {
 		return err
 	}
@@ -220,6 +234,9 @@ func (n *node) live(ctx context.Context) (err error) {
 	n.log = log
 	donor := snapshot.NewDonor(n.store, log.Anchor)
 	donor.AtWork = n.isAtWork
+	if hooks.Donor != nil {
+		hooks.Donor(donor)
+	}
 	n.donor.Store(donor)
 	n.notebook = desk.NewNotebook(h.GroundsDir(), len(h.Genesis.Validators), n.logger)
 	n.desk = desk.New(judge.Config{
@@ -261,13 +278,19 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.previewBlocks(ctx, previews) })
 	parts.Go(func() error { return n.followSeals(ctx) })
 	parts.Go(func() error { return n.saveCheckpoints(ctx) })
-	parts.Go(func() error { return n.retireRecords(ctx) })
+	if n.archive != nil {
+		parts.Go(func() error { return n.tendArchive(ctx) })
+	} else {
+		parts.Go(func() error { return n.retireRecords(ctx) })
+	}
 	parts.Go(func() error { return n.retireGrounds(ctx) })
 	parts.Go(func() error { return n.rescue(ctx) })
+	parts.Go(func() error { return n.backfill(ctx) })
 	parts.Go(func() error { return n.mendRecords(ctx) })
 	parts.Go(func() error { return n.repeatChanges(ctx) })
 	parts.Go(func() error { return n.followAddress(ctx) })
 	parts.Go(func() error { return n.scrub(ctx) })
+	parts.Go(func() error { return n.keepSums(ctx) })
 	parts.Go(func() error { return n.followSuspicions(ctx) })
 	parts.Go(func() error { return n.awaitRebuilt(ctx) })
 	parts.Go(func() error { return n.watchForForks(ctx) })

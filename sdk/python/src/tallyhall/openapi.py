@@ -5,6 +5,15 @@ from __future__ import annotations
 from typing import Any, Literal, NotRequired, TypeAlias, TypedDict
 
 
+class Adjustment(TypedDict):
+    adjuster: NotRequired[str]
+    awaits_ruling: bool
+    began_from: NotRequired[str]
+    began_until: NotRequired[str]
+    ruling: NotRequired[str]
+    signed: NotRequired[bool]
+
+
 Amendment = TypedDict(
     "Amendment",
     {
@@ -198,6 +207,11 @@ class Limits(TypedDict):
     patience_s: float
 
 
+class LossDate(TypedDict):
+    began: str
+    claim: str
+
+
 class Member(TypedDict):
     family: str
     gone: NotRequired[bool]
@@ -211,8 +225,10 @@ class Moment(TypedDict):
 
 
 class Move(TypedDict):
+    adjuster: NotRequired[str | None]
     earlier: NotRequired[Literal["offer", "keep", "replace"]]
     holder: NotRequired[str | None]
+    loss: NotRequired[LossDate]
     params: NotRequired[Any]
     propose: NotRequired[bool | None]
     template: NotRequired[str | None]
@@ -345,6 +361,15 @@ class Roster(TypedDict):
     committee: int
     epoch: int
     members: list[Member] | None
+
+
+class Row(TypedDict):
+    args: Any
+    contract: str
+    key: str
+    links: NotRequired[list[str] | None]
+    metadata: NotRequired[Any]
+    statement: NotRequired[str]
 
 
 class Schedule(TypedDict):
@@ -592,6 +617,7 @@ class BatchInputBody(TypedDict):
 
 
 class Contract(TypedDict):
+    adjuster: NotRequired[str]
     appellants: NotRequired[list[str] | None]
     askers: NotRequired[list[str] | None]
     cover: Cover
@@ -626,6 +652,7 @@ class ContractList(TypedDict):
 
 
 class CreateOneInputBody(TypedDict):
+    adjuster: NotRequired[str | None]
     appellants: NotRequired[list[str] | None]
     askers: NotRequired[list[str] | None]
     cover: NotRequired[Cover]
@@ -658,7 +685,7 @@ class Hearing(TypedDict):
     rung: NotRequired[int]
     seats: list[Seat] | None
     sure: NotRequired[bool]
-    verdict: Literal["open", "passed", "split", "short", "repeated"]
+    verdict: Literal["open", "passed", "split", "short", "repeated", "adjusted"]
 
 
 class Key(TypedDict):
@@ -720,6 +747,7 @@ Period = TypedDict(
 
 
 class Policy(TypedDict):
+    adjuster: NotRequired[str | None]
     appellants: NotRequired[list[str] | None]
     askers: NotRequired[list[str] | None]
     cover: NotRequired[Cover]
@@ -818,6 +846,10 @@ class RefusedPolicy(TypedDict):
     problem: Problem
 
 
+class RetryPlan(TypedDict):
+    questions: list[Row]
+
+
 Revision = TypedDict(
     "Revision",
     {
@@ -838,6 +870,7 @@ Revision = TypedDict(
 class Rights(TypedDict):
     may_appeal: bool
     may_ask: bool
+    may_rule: NotRequired[bool]
     side: NotRequired[Literal["payer", "claimant"]]
     window: NotRequired[Window]
 
@@ -863,7 +896,7 @@ class Round(TypedDict):
     shared: NotRequired[bool]
     sure: NotRequired[bool]
     upholds: NotRequired[bool]
-    verdict: Literal["open", "passed", "split", "short", "repeated"]
+    verdict: Literal["open", "passed", "split", "short", "repeated", "adjusted"]
     wordings: NotRequired[list[Hearing] | None]
 
 
