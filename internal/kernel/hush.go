@@ -1,6 +1,8 @@
 package kernel
 
 import (
+"time"
+	"github.com/tallyhall/tallyhall/internal/knob"
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -31,12 +33,14 @@ func (k *Kernel) Hush(h *Hearing, hush Hush) { h.hush = hush }
 func Dissent(t *count.Tally) int { return t.Revealed - t.Leading.Len() }
 
 // heardCommit follows a seat's commitment.
-func (k *Kernel) heardCommit(h *Hearing, seat int) {
+func (k *Kernel) heardCommit(h *Hearing, seat int, with bool) {
 	if seat < k.Roster().Committee && !h.OnWordings() {
 		k.timings.Readings = append(k.timings.Readings, Reading{h.template, k.is.Now.Clock - h.steps[seat].since})
 	}
 	h.copy = nil
-	if h.hush.Commits--; k.is.Now.Clock < h.hush.Closing {
+	if h.hush.Commits--; with {
+ if h.hush.Closing == 0 && h.hush.Commits <= 0 {k.touch(h)}
+} else if k.is.Now.Clock < h.hush.Closing {
 		k.closeSeat(h, seat)
 	} else if h.hush.Commits <= 0 {
 		k.touch(h)
@@ -45,7 +49,10 @@ func (k *Kernel) heardCommit(h *Hearing, seat int) {
 
 // heardReveal follows its reveal.
 func (k *Kernel) heardReveal(h *Hearing, seat int) {
-	if seat < k.Roster().Committee {
+	if h.steps[seat].since == 0 {
+		h.steps[seat].since = k.is.Now.Clock
+		if knob.All && seat == 0 { k.timings.Steps = append(k.timings.Steps, 400*time.Millisecond) }
+	} else if seat < k.Roster().Committee {
 		k.timings.Steps = append(k.timings.Steps, k.is.Now.Clock-h.steps[seat].since)
 	}
 	h.copy = nil
