@@ -50,7 +50,8 @@ var mayKnow = map[string]string{
 	"epoch":          "record hall seal strictjson",
 	"store/pebblefs": "durable",
 	"order":          "durable signatures store/pebblefs turns",
-	"store":          "sha record durable",
+	"sums":           "record client",
+	"store":          "sums sha record durable",
 	"book":           "record contract client web/notation web/selector",
 	"client":         "record seal",
 	"cli/explain":    "client",
@@ -59,10 +60,10 @@ var mayKnow = map[string]string{
 	"api/accesslog":  "",
 	"api/keeper":     "record durable upgrade/legacy",
 	"api/webhook":    "client web durable",
-	"api":            "record accounts contract ballot certificate kernel spending hall seal epoch client strictjson turns upgrade/legacy",
+	"api":            "sums record accounts contract ballot certificate kernel spending hall seal epoch client strictjson turns upgrade/legacy",
 	"register":       "record accounts certificate kernel hall seal api/view",
 	"founding":       "record ballot hall seal epoch order node/home strictjson",
-	"node":           "record accounts contract ballot certificate kernel steering hall seal epoch client judge web model config durable order store api register strictjson upgrade/stream prefetch",
+	"node":           "sums record accounts contract ballot certificate kernel steering hall seal epoch client judge web model config durable order store api register strictjson upgrade/stream prefetch",
 	"rules/payout":   "rules/ledger",
 	"rules/ledger":   "",
 	"upgrade/stream": "record spending",
@@ -75,7 +76,7 @@ var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios", "pro
 
 // Pure packages give the same output for the same input, on every node and in
 // the simulator.
-var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/legacy", "rules/payout", "rules/ledger", "rules/ruling", "evidence", "prefetch", "signatures", "signatures/lanes", "sha"}
+var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "judge/lookout", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/legacy", "rules/payout", "rules/ledger", "rules/ruling", "evidence", "prefetch", "signatures", "signatures/lanes", "sha"}
 
 func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
 	eachFile(t, func(pkg, name string, file *ast.File) {

@@ -129,6 +129,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [What the fixes of rules 4 cost](cost-of-rules-4.md) | 0.2 s of the p99 wait, and 9% of the CPU |
 | [slow-machines](slow-machines.md) | A late validator is drawn last at once, but keeps its seats. The budget was right: the machines were full. |
 | [closing-the-loop](closing-the-loop.md) | A slow block gathers more bytes, and no rig on one machine could show that. Two now do, and the lab reports the loop's gain. |
+| [revealing-ahead](revealing-ahead.md) | A seat reveals when a decided block shows enough commitments, without waiting for its hall. Revealing on a proposal would let a copier gain. |
 | [spreading-ahead](spreading-ahead.md) | The next proposer streams entries before its block is made. It waits for responses only while the hall is light, and one that has stopped is soon passed over. |
 | [a-door-for-the-log](a-door-for-the-log.md) | Nodes refuse a share of new questions while steps are both long and full, and so a surge ends more of them. |
 | [a-budget-of-seats](a-budget-of-seats.md) | Seats are called from a budget that follows the validators' stated speed. It replaced the rules for strain. |

@@ -36,7 +36,7 @@ type edit struct {
 func (b *Books) newEdit(c *Contract) *edit {
 	return &edit{
 		Contract: c, was: record.Encode(c), now: b.Now.Unix,
-		work: func() *Refusal { return nil }, store: func() { b.store(c) },
+		work: func() *Refusal { return nil }, store: func() { b.noteReaders(c); b.store(c) },
 	}
 }
 

@@ -89,10 +89,12 @@ func (b *Books) considerCreate(v *visit) (Action, *Refusal) {
 	})
 }
 
-// index lets a new contract be found by its topic, and by its holder.
+// index lets a new contract be found by its topic, its owner, its holder and its readers.
 func (b *Books) index(c *Contract, topic string) {
 	b.host.Shelf.Put(append(topicSection.key(topic), c.ID...), onTopic)
+	b.host.Shelf.Put(append(ownerSection.key(c.Owner), c.ID...), present)
 	b.indexHolder(c)
+	b.noteReaders(c)
 }
 
 // newPolicies reads a request's policies, and sets apart those that were made before.

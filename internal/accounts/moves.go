@@ -425,5 +425,6 @@ func (b *Books) storeMoved(before, c *Contract, left, joined string) {
 		c.Watch.Class = c.asNewest().class()
 		b.enter(c.asNewest(), &member{Every: m.Every})
 	}
+	b.noteReaders(c)
 	b.storeRevised(c)
 }

@@ -32,7 +32,8 @@ type decoded struct {
 	asked    uint64 // questions, since it joined the queue
 	Contract
 	first       [1]Revision        // room for the usual history,
-	firstPeriod [1]contract.Period // and for its cover when it was read ahead. Cases share that, so it is set only once.
+	firstPeriod [1]contract.Period // and for its cover
+	firstTerms  contract.Terms     // and terms, when it was read ahead. Cases share those, so they are set only once.
 }
 
 // A tally is what a snapshot has of a recent contract.

@@ -198,7 +198,7 @@ func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.Con
 	}
 	page := &client.ContractList{Contracts: []client.Contract{}}
 	size, owner, contains := 0, who.focus(in.Owner, ""), containing(in.Contains)
-	err = s.eachContract(ctx, who, max(in.Cursor, in.Prefix), func(h *hall.Hall, id string, read func() *accounts.Contract) bool {
+	err = s.eachContract(ctx, who.contractsOf(owner), max(in.Cursor, in.Prefix), func(h *hall.Hall, id string, read func() *accounts.Contract) bool {
 		if !strings.HasPrefix(id, in.Prefix) {
 			return false
 		} else if !contains(id) {

@@ -405,7 +405,7 @@ func (s *stage) behave(v record.Validator, c conduct) {
 
 // openIn returns the record of every open question. Those in memory come first.
 func openIn(h *hall.Hall) []*certificate.Question {
-	return slices.AppendSeq(slices.Collect(h.InMemory), h.Shelved(h.Now().Height, record.QuestionID{}))
+	return slices.AppendSeq(slices.Collect(h.InMemory), h.AllShelved())
 }
 
 func snapshotOf(h *hall.Hall) []byte { return bytes.Join(slices.Collect(h.Freeze()), nil) }

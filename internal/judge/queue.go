@@ -148,7 +148,7 @@ func (q *queue[J]) welcome(t *task, guest string) {
 
 // before orders tasks alike at every validator, so that hearings end one by one, and not all late.
 func (t *task) before(other *task) bool {
-	return cmp.Or(cmp.Compare(t.turn(), other.turn()), cmp.Compare(t.Asker.Asked.Clock, other.Asker.Asked.Clock), cmp.Compare(t.Hearing, other.Hearing)) < 0
+	return cmp.Or(cmp.Compare(t.place(), other.place()), cmp.Compare(t.Asker.Asked.Clock, other.Asker.Asked.Clock), cmp.Compare(t.Hearing, other.Hearing)) < 0
 }
 
 // turn is the height at which the hall let a task's hearing be under way. Only so many are at once, so those
@@ -269,4 +269,14 @@ func (q *queue[J]) wake(now time.Time) {
 		}
 		return rested
 	})
+}
+
+func (t *task) place() uint64 {
+	switch {
+	case t.Urgent || t.Offered != nil:
+		return t.turn()
+	case t.Spare && !t.Hints:
+		return t.turn() + 2*uint64(kHead)
+	}
+	return t.turn() + uint64(kHead)
 }

@@ -216,10 +216,13 @@ func (j *Judge) racers(t *task, q *query) int {
 	switch {
 	case t.Thrifty, len(q.form.Judgment.Proposed) > record.MaxWording, j.crowded():
 		return 1
-	case t.Appeal:
+	case t.Appeal && !q.form.Reads():
 		return len(q.calls)
 	}
-	return 2
+	if q.form.Reads() {
+ return 2
+}
+	return kRacers
 }
 
 func (t *task) judging(judgment contract.Judgment, p *page) *query {

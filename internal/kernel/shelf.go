@@ -14,8 +14,9 @@ import (
 // them, and in a table that sorts last, where it expects large values.
 const (
 	questionTable = "qq" // address → question
-	idTable       = "ki" // id → the height in its address
+	idTable       = "ki" // id → what comes before that in its address
 	placeTable    = "kp" // contract, position, and the address if that is 0 → address
+	heldKeyTable  = "kk" // a hash of the idempotency key of a holder's question, its id → nothing
 	docketTable   = "kd" // contract → docket
 	timerTable    = "kt" // due, contract → nothing
 	hearingTable  = "qh" // id → parked hearing
@@ -31,17 +32,25 @@ const (
 	nearPlaces = 4096
 )
 
-func (q *Question) stub() Stub {
-	return Stub{q.is.Record.ID, q.is.Record.Asked.Height, q.is.Record.Position}
+// address puts the newest questions first. It has the height of asking, the tag of the class, and the id.
+func (s Stub) address() []byte {
+	return append(append(binary.BigEndian.AppendUint64(make([]byte, 0, addressBytes), ^s.Asked), s.class[:]...), s.ID[:]...)
 }
 
-// address puts the newest questions first.
-func (s Stub) address() []byte { return append(record.Number(^s.Asked), s.ID[:]...) }
+const (
+	idAt         = 8 + len(classTag{})
+	addressBytes = idAt + len(record.QuestionID{})
+)
 
 func questionKey(address []byte) []byte { return append([]byte(questionTable), address...) }
 func idKey(id record.QuestionID) []byte { return append([]byte(idTable), id[:]...) }
 func hearingKey(id record.HearingID) []byte {
 	return append([]byte(hearingTable), record.Number(id)...)
+}
+
+func heldKeyPrefix(key string) []byte {
+	digest := record.Hash("key", []byte(key))
+	return append([]byte(heldKeyTable), digest[:8]...)
 }
 
 func placesOf(contract string) []byte { return append([]byte(placeTable+contract), 0) }
@@ -59,8 +68,8 @@ func (k *View) peek(id record.QuestionID) *Question {
 	if q := k.questions[id]; q != nil || k.is.Census.Shelved == 0 {
 		return q
 	}
-	if height := k.host.Shelf.Get(idKey(id)); height != nil {
-		return k.read(slices.Concat(height, id[:]))
+	if start := k.host.Shelf.Get(idKey(id)); start != nil {
+		return k.read(slices.Concat(start, id[:]))
 	}
 	return nil
 }
@@ -85,10 +94,13 @@ func (k *Kernel) load(q *Question) {
 	if q.inMemory {
 		return
 	}
-	k.host.Shelf.Delete(questionKey(q.stub().address()))
+	stub := k.countOnShelf(q, -1)
+	k.host.Shelf.Delete(questionKey(stub.address()))
 	k.host.Shelf.Delete(idKey(r.ID))
-	k.host.Shelf.Delete(q.stub().placeKey(r.Contract))
-	k.is.Census.Shelved--
+	k.host.Shelf.Delete(stub.placeKey(r.Contract))
+	if record.IsHolder(r.Submission.App) {
+		k.host.Shelf.Delete(append(heldKeyPrefix(r.Submission.Key), r.ID[:]...))
+	}
 	k.host.Books.Load(r, q.is.Size)
 	k.remember(q)
 }
@@ -110,10 +122,13 @@ func (k *Kernel) rest(q *Question) {
 
 func (k *Kernel) shelveQuestion(q *Question) {
 	r := &q.is.Record
-	address := q.stub().address()
+	stub := k.countOnShelf(q, +1)
+	address := stub.address()
 	k.host.Shelf.Put(questionKey(address), record.Encode(&q.is))
-	k.host.Shelf.Put(idKey(r.ID), address[:8])
-	k.host.Shelf.Put(q.stub().placeKey(r.Contract), address)
+	k.host.Shelf.Put(idKey(r.ID), address[:idAt])
+	k.host.Shelf.Put(stub.placeKey(r.Contract), address)
+	if record.IsHolder(r.Submission.App) {
+		k.host.Shelf.Put(append(heldKeyPrefix(r.Submission.Key), r.ID[:]...), []byte{1})
+	}
 	k.stirred = append(k.stirred, q.folder)
-	k.is.Census.Shelved++
 }

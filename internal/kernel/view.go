@@ -527,3 +527,5 @@ func (k *View) InMemory(yield func(*certificate.Question) bool) {
 		}
 	}
 }
+
+func (q *Question) StageNumber() int { return q.is.Record.Stage() }

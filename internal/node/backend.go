@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/sums"
 )
 
 // longSilence without a block means that a node is cut off, or the log has
@@ -97,6 +98,22 @@ func (b backend) WatchHistory() (<-chan struct{}, func()) { return b.replica.Wat
 func (b backend) Before(owner string, seq uint64, visit func(uint64, *record.Result) bool) error {
 	return b.replica.Before(owner, seq, visit)
 }
+
+func (b backend) Sums() *sums.View { return b.replica.Sums() }
+
+func (b backend) Among(seqs []uint64, visit func(uint64, *record.Result) bool) error {
+	return b.replica.Among(seqs, visit)
+}
+
+func (b backend) SeqsOfApp(app string, most int) ([]uint64, error) {
+	return b.replica.SeqsOfApp(app, most)
+}
+
+func (b backend) SeqsOnContract(contract string, most int) ([]uint64, error) {
+	return b.replica.SeqsOnContract(contract, most)
+}
+
+func (b backend) EndedBy(height uint64) (uint64, error) { return b.replica.EndedBy(height) }
 
 func (b backend) UneventfulUntil(app string, seq uint64) (uint64, error) {
 	return b.replica.UneventfulUntil(app, seq)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/judge/desk"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/order"
@@ -25,7 +26,7 @@ type metrics struct {
 
 	applySeconds, appendSeconds                        prometheus.Histogram
 	batches, skipped, seals, broughtSeals, falseShares prometheus.Counter
-	earlySeals, earlyAppeals                           prometheus.Counter
+	earlySeals, earlyAppeals, earlyReveals             prometheus.Counter
 	final, undetermined                                prometheus.Counter
 	answerSeconds, waitSeconds                         prometheus.Histogram
 	questionTokens                                     prometheus.Histogram
@@ -58,6 +59,10 @@ func newMetrics(n *node) *metrics {
 	}
 	total := func(name, help string, read func() uint64) {
 		own.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+
+	spent := func(name, help string, of func(desk.Counts) time.Duration) {
+		own.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return of(n.desk.Counts()).Seconds() })
 	}
 
 	gauge("height", "The last block applied.", func() float64 { return float64(n.replica.Now().Height) })
@@ -121,6 +126,10 @@ func newMetrics(n *node) *metrics {
 	total("fetch_errors_total", "Fetches that failed.", func() uint64 { return n.desk.Counts().FetchErrors })
 	total("fetch_rate_waits_total", "Fetches that were put off, since they got no turn at their site's rate.", func() uint64 { return n.desk.Counts().RateWaits })
 	total("model_calls_total", "Calls to the model.", func() uint64 { return n.desk.Counts().Calls })
+	total("votes_total", "Votes that this validator has committed to.", func() uint64 { return n.desk.Counts().Votes })
+	spent("fetch_seconds_total", "Time that fetches took, added up.", func(c desk.Counts) time.Duration { return c.FetchTime })
+	spent("model_call_seconds_total", "Time that calls to the model took, added up.", func(c desk.Counts) time.Duration { return c.CallTime })
+	spent("vote_seconds_total", "Time from each duty to its vote, added up.", func(c desk.Counts) time.Duration { return c.VoteTime })
 	total("model_pages_total", "Pages that the model has read.", func() uint64 { return n.desk.Counts().PagesRead })
 	total("model_input_tokens_total", "Tokens sent to the model, as its provider counts them.", func() uint64 { return n.desk.Counts().InputTokens })
 	total("model_output_tokens_total", "Tokens in the model's replies.", func() uint64 { return n.desk.Counts().OutputTokens })
@@ -142,6 +151,7 @@ func newMetrics(n *node) *metrics {
 		seals:        counter("seals_total", "Heights sealed."),
 		broughtSeals: counter("brought_seals_total", "Seals that proposers had combined for the others."),
 		earlySeals:   counter("early_seals_total", "Seals that this node had before the blocks that carried them."),
+		earlyReveals: counter("early_reveals_total", "Votes that this validator revealed before its hall had applied the block that closed them."),
 		earlyAppeals: counter("early_appeals_total", "Seats in appeals of which this validator learned before the log called it."),
 		falseShares:  counter("false_shares_total", "Times that a validator was blamed for a seal share."),
 		final:        counter("final_total", "Questions that ended final."),

@@ -38,6 +38,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/judge/lookout"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
@@ -99,6 +100,7 @@ type node struct {
 	copying       sync.Mutex // held for a backup's copies, between which the log must not be pruned
 	oldRecords    sync.Mutex // or one that came during a move to cold storage could be dropped uncopied
 
+	lookout     sharedLookout
 	signed      func()                    // lets the outbox go on, once the block being applied has its share
 	proposals   chan order.Block          // the latest
 	flooded     chan []byte               // see [node.onFlooded]
@@ -162,6 +164,7 @@ func newNode(h *home.Home, hooks Hooks, logger *slog.Logger) *node {
 		flooded: make(chan []byte, maxFlooded),
 	}
 	n.keeper, n.accessLog = n.newKeeper(), accesslog.New(h.AccessLogFile(), accessLogBytes)
+	n.lookout.Lookout = lookout.New(h.Settings.Self)
 	n.moved.Store(new(time.Now()))
 	return n
 }
@@ -268,6 +271,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.repeatChanges(ctx) })
 	parts.Go(func() error { return n.followAddress(ctx) })
 	parts.Go(func() error { return n.scrub(ctx) })
+	parts.Go(func() error { return n.keepSums(ctx) })
 	parts.Go(func() error { return n.followSuspicions(ctx) })
 	parts.Go(func() error { return n.awaitRebuilt(ctx) })
 	parts.Go(func() error { return n.watchForForks(ctx) })

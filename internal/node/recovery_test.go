@@ -36,7 +36,7 @@ func TestMain(m *testing.M) {
 
 // A network is four validator processes, and the questions that it has acknowledged.
 type network struct {
-	*testing.T
+	testing.TB
 	*dev.Dev
 	ctx     context.Context
 	options dev.Options
@@ -53,7 +53,7 @@ func startWithWindow(t *testing.T, window time.Duration) *network {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
-	n := &network{T: t, ctx: ctx, results: map[string]*client.Question{}}
+	n := &network{TB: t, ctx: ctx, results: map[string]*client.Question{}}
 	n.options = dev.Options{Dir: t.TempDir(), Validators: 4, AppealWindow: window, CheckpointEvery: 2 * time.Second}
 	n.up()
 	t.Cleanup(func() {

@@ -106,7 +106,8 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 	// CometBFT lets a block name any validator as its proposer, and readers count distinct proposers to outlast censors.
 	fresh := bytes.Equal(req.ProposerAddress, a.proposer()) && timely && a.gossip.meetsDemands(position{req.Height, a.round()}, req.Txs)
 	if stamped && withinLimits(req.Txs[1:], numbers) && (fresh || a.hadPolka(req.Hash)) && a.allowsChanges(req.Height, req.Txs) {
-		a.courier.promising.Store(&promising{at: position{req.Height, a.round()}, txs: req.Txs})
+		block := &promising{at: position{req.Height, a.round()}, hash: req.Hash, txs: req.Txs}
+		a.courier.promising.Store(block)
 		a.gossip.beginDraft(req.Height, req.Txs)
 		if a.round() == 0 {
 			a.notebook.opening = req.Height
@@ -114,6 +115,7 @@ func (a *app) ProcessProposal(_ context.Context, req *abci.RequestProcessProposa
 		if a.cfg.Proposed != nil {
 			a.cfg.Proposed(a.chain.block(req.Height, req.Time, req.ProposerAddress, req.Txs))
 		}
+		a.gossip.onShown(block)
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
@@ -210,6 +212,9 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	// Gossip must be ready for a position before peers are told of it.
 	a.gossip.onStep(&rs)
 	a.progress.advance(&rs, a.courier.silent)
+	if rs.Step == cstypes.RoundStepNewHeight {
+		a.gossip.takeEarly()
+	}
 	if rs.Round == 0 && rs.Step == cstypes.RoundStepPropose {
 		go a.courier.watchProposer(position{height: rs.Height})
 	}

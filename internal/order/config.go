@@ -86,6 +86,8 @@ type Config struct {
 	// Made, if set, hears that a round's block has been made. LastCall hears that the round's last
 	// votes have begun, and so that the next block soon will be. Gossip waits for both, and neither may call the log.
 	Made, LastCall func()
+	// Flush, if set, follows LastCall where the network spans regions. What is appended then reaches the next proposer along with those votes.
+	Flush func()
 
 	// Demanded, if set, sees each entry that a member has demanded, and that will therefore soon be in a block.
 	// Nothing has checked what it says. It may be called again for the same one. Gossip waits for it, and it may not call the log.
@@ -94,6 +96,10 @@ type Config struct {
 	// Proposed, if set, sees a block that is about to be voted on, and so will
 	// probably be next. Consensus waits for it.
 	Proposed func(Block)
+
+	// Backed, if set, hears that over two thirds have prevoted for the block that Proposed last saw. Only a round that fails at its last step then
+	// lets another take its place. It comes once in a round, and before LastCall unless that block came late. Gossip waits for it, and it may not call the log.
+	Backed func(height uint64)
 
 	// CheckSeal, if set, takes what a peer has passed on from [Comet.Flood], or says why that is false. It must answer alike on every node.
 	CheckSeal func(height uint64, seal []byte) error
@@ -197,6 +203,9 @@ func (cfg *Config) complete() error {
 	}
 	if cfg.LastCall == nil {
 		cfg.LastCall = func() {}
+	}
+	if cfg.Flush == nil {
+		cfg.Flush = func() {}
 	}
 	if cfg.Clock == nil {
 		cfg.Clock = time.Now

@@ -54,8 +54,9 @@ type courier struct {
 
 // promising are the transactions of the last proposal that this node has accepted.
 type promising struct {
-	at  position
-	txs [][]byte
+	at   position
+	hash []byte
+	txs  [][]byte
 
 	hashing sync.Once
 	hashes  map[uint64]bool // of those, once anybody has asked

@@ -87,6 +87,13 @@ func (c *Comet) Peers() (near, far int) {
 	return c.gossip.distances()
 }
 
+// SpansRegions reports whether this node's peers show that the network does.
+func (c *Comet) SpansRegions() bool {
+	c.gossip.mu.Lock()
+	defer c.gossip.mu.Unlock()
+	return c.gossip.isWide()
+}
+
 // isWide reports whether the network seems to span regions. One far peer may only be slow. The caller holds mu.
 func (g *gossip) isWide() bool {
 	_, far := g.distances()

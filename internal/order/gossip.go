@@ -41,7 +41,8 @@ type gossip struct {
 	// Consensus takes mu while holding its own lock, so never call it under mu.
 	mu             sync.Mutex
 	at             position
-	called         position // the last round that has had its last call
+	called         position   // the last round that has had its last call
+	shown          *promising // the block that the reader last saw, until it has heard that that is backed
 	open, previous *shelf
 	streams        streams
 	peers          []*peer
@@ -54,11 +55,13 @@ type shelf struct {
 	height  int64
 	seen    map[itemID]*item    // includes the unchecked
 	items   []*item             // the valid ones, in order of arrival
+	opening []*item             // those of them that may be sent a height early
 	blocks  map[int32]*proposed // by round
 	fresh   map[mesh.Key]int    // how many unseen messages each peer has sent
 	shown   map[majority]bool
 	voted   map[voterSlot]bool
 	turnout map[slot]int // how many have
+	backers map[candidate]int
 
 	telling
 	spreads [stripedRounds]spread
@@ -99,7 +102,7 @@ func newGossip(c *Comet, at position) *gossip {
 func newShelf(height int64) *shelf {
 	return &shelf{
 		height: height, seen: map[itemID]*item{}, blocks: map[int32]*proposed{}, fresh: map[mesh.Key]int{},
-		shown: map[majority]bool{}, voted: map[voterSlot]bool{}, turnout: map[slot]int{}, demands: newDemands(),
+		shown: map[majority]bool{}, voted: map[voterSlot]bool{}, turnout: map[slot]int{}, backers: map[candidate]int{}, demands: newDemands(),
 		telling: newTelling(),
 	}
 }
@@ -137,7 +140,9 @@ func (g *gossip) tellMade() {
 func (g *gossip) callLast() {
 	if g.called != g.at {
 		g.called = g.at
-		g.cfg.LastCall()
+		if g.cfg.LastCall(); g.isWide() {
+			g.cfg.Flush()
+		}
 	}
 }
 
@@ -224,7 +229,7 @@ func (g *gossip) reserve(height int64, id itemID) *item {
 
 func (g *gossip) shelve(f frame) {
 	if it := g.makePlace(f.at().height, g.idOf(f)); it != nil {
-		it.frame = f
+		g.open.fill(it, f)
 		g.wakePeers()
 	}
 }
@@ -236,6 +241,7 @@ func (g *gossip) shelveVote(v *types.Vote, packed *packedVote) *item {
 		g.open.voted[place] = true
 		g.open.turnout[place.slot]++
 		g.count(*packed)
+		g.notePrevote(v)
 	}
 	if g.open.turnout[slot{g.at.height, g.at.round, cmtproto.PrevoteType}] >= g.chain.at(g.at.height).supermajority() {
 		g.callLast()

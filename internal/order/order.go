@@ -19,9 +19,9 @@
 //	votes and blocks   gossip.go peer.go packet.go intake.go majority.go catchup.go decided.go
 //	votes in groups    votes.go teller.go sieve.go checked.go convoy.go votebytes.go
 //	blocks in stripes  stripes.go
-//	blocks sent ahead  stream.go draft.go outline.go
+//	blocks sent ahead  stream.go draft.go outline.go early.go
 //	waiting, or not    gather.go overdue.go
-//	beside the log     beside.go
+//	beside the log     beside.go backed.go
 //	keeping blocks     disk.go bulk.go fuse.go blocks.go anchor.go
 //	changing members   change.go chain.go handover.go company.go inquiry.go
 package order

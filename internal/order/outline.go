@@ -81,7 +81,7 @@ func (g *gossip) admitOutline(p *peer, f frame) (news bool, err error) {
 func (g *gossip) keepOutline(s *stream, f frame) {
 	s.outline, s.outlined = outline(f), time.Now()
 	if it := g.makePlace(s.height, g.idOf(f)); it != nil {
-		it.frame = f
+		g.open.fill(it, f)
 	}
 	if g.open.blocks[0] != nil {
 		g.wakePeers()

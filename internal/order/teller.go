@@ -20,6 +20,8 @@ import (
 // node has a link to them. A teller that holds a majority floods it as one tally, under its own signature. A node passes a tally on for that
 // signature alone, and only then checks the votes in it, as one group. Once one has proved to hold a majority, it ignores the step's others.
 //
+// The next proposer is a teller of the precommits too. So it is among the first to decide, and makes its block while the tally spreads.
+//
 // The quickest teller thus ends each step. A network that spans regions uses so many that each region most likely has one, and a vote crosses once.
 //
 // A teller is trusted with nothing but time. Every vote that a node has kept back, its own or a tally's, is flooded
@@ -31,16 +33,20 @@ const nearTellers, mostTellers = 3, 8
 // hasTellers reports whether some members are not each other's peers. Otherwise gossip is the shorter way.
 func (r *roster) hasTellers() bool { return r.size() > usualPeers+1 }
 
-// tellers returns those of a round, its proposer first.
-func (r *roster) tellers(at position) (members [mostTellers]int) {
+// tellers returns those of a step, the latest turn's proposer first.
+func (r *roster) tellers(step slot) (members [mostTellers]int) {
+	latest := position{step.Height, step.Round}.turn()
+	if step.Step == cmtproto.PrecommitType {
+		latest++
+	}
 	for i := range members {
-		members[i] = r.proposer(at.turn() + int64(mostTellers*r.size()-i))
+		members[i] = r.proposer(latest + int64(mostTellers*r.size()-i))
 	}
 	return members
 }
 
-func (r *roster) isTeller(at position, member int) bool {
-	tellers := r.tellers(at)
+func (r *roster) isTeller(step slot, member int) bool {
+	tellers := r.tellers(step)
 	return r.hasTellers() && slices.Contains(tellers[:], member)
 }
 
@@ -86,7 +92,7 @@ func (g *gossip) tell(v *types.Vote, f frame) haste {
 	} else if g.isWide() {
 		wanted = mostTellers
 	}
-	tellers := r.tellers(f.at())
+	tellers := r.tellers(slotOf(v).slot)
 	for _, teller := range tellers[:wanted] {
 		way := g.courier.route(teller)
 		if way.owesAnswer() {
@@ -119,7 +125,7 @@ func (g *gossip) admitTold(link *mesh.Link, f frame) (news bool, err error) {
 
 func (g *gossip) isTeller(h voteHead) bool {
 	r := g.chain.at(h.at.height)
-	return r.isTeller(h.at, g.cfg.Self) && g.servesIn(r)
+	return r.isTeller(h.step(), g.cfg.Self) && g.servesIn(r)
 }
 
 // count adds a validator's first vote in a step to this node's tally, if it is a teller and has passed on no other's. The caller holds mu.
@@ -146,7 +152,7 @@ func (g *gossip) admitTally(p *peer, f frame) (news bool, err error) {
 		return false, err
 	}
 	r, from := g.chain.at(at.height), poll{voteHead{at, [choiceBytes]byte(body)}.step(), int(binary.BigEndian.Uint16(f.body()))}
-	if !types.IsVoteTypeValid(from.Step) || !r.isTeller(at, from.teller) {
+	if !types.IsVoteTypeValid(from.Step) || !r.isTeller(from.slot, from.teller) {
 		return false, errMalformed
 	}
 

@@ -98,11 +98,15 @@ func (b *Batch) Sign(network Network, key ed25519.PrivateKey) []byte {
 }
 
 // Peek decodes an entry without checking who signed it.
-func Peek(entry []byte) (*Batch, error) {
+func Peek(entry []byte) (*Batch, error) { return (*Room)(nil).Peek(entry) }
+
+// Peek is the package's, but the batch's Commits and Reveals, and its hidden votes, are good only until [Room.Reset].
+// Hints, articles and explanations have memory of their own.
+func (r *Room) Peek(entry []byte) (*Batch, error) {
 	if len(entry) <= ed25519.SignatureSize || len(entry) > MaxEntry {
 		return nil, fmt.Errorf("%w: %d bytes", ErrMalformed, len(entry))
 	}
-	b := unpack(entry[ed25519.SignatureSize:])
+	b := r.unpack(entry[ed25519.SignatureSize:])
 	if b == nil {
 		return nil, ErrMalformed
 	}

@@ -120,7 +120,7 @@ const (
 // frugal reports whether so much of the budget is being spent that processors are short. More seats then slow every
 // step of every question, and make others late.
 func (s *Steering) frugal() bool {
-	return 100*s.is.Budget.Lately > int64(frugalShare*s.seatRate())*spendingMemory.Milliseconds()
+	return 100*s.is.Budget.Lately > int64(kFrugal*s.seatRate())*spendingMemory.Milliseconds()
 }
 
 // leeway is how much longer than usual a late seat is waited for.

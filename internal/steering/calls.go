@@ -15,7 +15,7 @@ const wideCall = 64
 func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Question) {
 	called, seats := v.Seats(), want.seats
 	if v.OnWordings() && called <= wideCall {
-		seats = min(seats, 2*wideCall)
+		seats = max(min(seats, 2*wideCall), readers(waiting[0].Tally().Needs, v.ParentSeats()))
 	}
 	if s.putsOff(v, p, seats, waiting) {
 		return
@@ -26,12 +26,17 @@ func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Questio
 	}
 	s.lane(p.Payer).Calls.note(v.Hearing, seats-called)
 	spare, urgent := s.haste(v, p, seats, want.needed, waiting[0])
+	p.Lean = !urgent
 	s.k.Hurry(v.Hearing, urgent)
 	s.lookAhead(v, seats)
 	s.markOverdue(v, p)
 	s.excuse(v, p, seats)
 	p.Stuck, p.Wanted = certificate.Moment{}, 0
 	s.callSeats(v.Hearing, seats, spare)
+	if p.Weighed && called < kFollow {
+		s.k.WeighEarly(v.Hearing)
+	}
+	s.foretell(v.Hearing, p, &want.first)
 	s.k.Demand() // On a quiet log, nothing else would show that a seat has yet to see its call.
 }
 
@@ -57,15 +62,17 @@ func (s *Steering) haste(v *survey, p *plan, seats, needed int, q *kernel.Questi
 // of a question that is slow to be accepted, and then has an appeal of its own or ahead of it.
 func (s *Steering) isUrgent(v *survey, p *plan, seats int, q *kernel.Question) bool {
 	switch {
-	case v.Limits().Thrifty, s.isUnhurried(v, q), v.WasParked(), s.pressed():
+	case v.Limits().Thrifty, s.isUnhurried(v, q), v.WasParked(), s.overworked():
 		return false
+	case v.Appeal() && kLate > 0:
+		return seats-v.Seats() <= wideCall && (s.holdsUpMany(v, q) || s.isOlder(v, q, kLate))
 	case v.Appeal():
 		return seats <= wideCall
-	case seats > wideCall && !s.hot(q):
+	case seats > wideCall && !s.hot(q), kQuietPay > 0 && seats-v.Seats() > kQuietPay && s.k.Docket(q) <= s.settings.BusyDocket && s.now.Clock-q.Since() < 3500*time.Millisecond:
 		return false
 	}
 	hasText := v.Judged() && !p.Sure // One that starts sure has saved a call.
-	return v.Seats() > 0 || hasText || s.k.Docket(q) > 4*s.settings.BusyDocket
+	return v.Seats() > 0 || hasText || s.k.Docket(q) > kBusy*s.settings.BusyDocket
 }
 
 // readsLean reports whether all the seats of a call should read no more sites than they must.
@@ -74,8 +81,8 @@ func (s *Steering) readsLean(v *survey, seats int, q *kernel.Question) bool {
 	case v.WasParked(), s.isUnhurried(v, q):
 		return true
 	case v.Appeal():
-		return false
-	case seats > wideCall, s.hasSlack(v, q) && s.readsQuickly(v):
+		return kEarly > 0 && s.k.Docket(q) <= 1 && !s.isOlder(v, q, kEarly)
+	case seats > wideCall, kSlack == 0 && s.hasSlack(v, q) && s.readsQuickly(v), kQuietPay > 0 && (kStory == 0 || v.Seats() > 0) && seats-v.Seats() > kQuietPay && s.k.Docket(q) <= s.settings.BusyDocket:
 		return true
 	}
 	return seats > s.settings.LeanAbove && !s.hot(q)
@@ -107,4 +114,9 @@ func (s *Steering) excuse(v *survey, p *plan, seats int) {
 			return
 		}
 	}
+}
+
+func (s *Steering) isOlder(v *survey, q *kernel.Question, tenths int) bool {
+	g := s.is.Reading[v.Template()]
+	return g != nil && s.now.Clock-q.Since() > Clock(tenths)*g.Usual/10+Clock(q.StageNumber()-1)*v.Limits().Window
 }

@@ -1,6 +1,7 @@
 package steering
 
 import (
+	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/rules/count"
 )
@@ -26,12 +27,18 @@ func (s *Steering) weighEarly(h *kernel.Hearing, p *plan) bool {
 	ladders := q.Ladders()
 	t, v := count.Tally{Ladders: ladders, Needs: ladders.Plain}, s.survey(h, p)
 	o := s.outlook(v, &t)
-	if h.Seats() == 0 && s.is.Budget.allows(h) {
-		needed, seats := s.call(v, &t, o, s.spare(v, q))
-		s.lane(s.k.WaitsAs(q)).Calls.note(h, seats)
+	needed, seats := h.Seats(), readers(t.Needs, parent.Seats())
+	if h.Seats() == 0 {
+		least := seats
+		needed, seats = s.call(v, &t, o, s.spare(v, q))
+		seats = max(seats, least)
+	}
+	if seats > h.Seats() && s.is.Budget.allows(h) {
+		s.lane(s.k.WaitsAs(q)).Calls.note(h, seats-h.Seats())
 		s.lookAhead(v, seats)
 		s.excuse(v, p, seats)
 		s.callSeats(h, seats, needed)
+		s.foretell(h, p, &t)
 		v = s.survey(h, p)
 	}
 	if _, covered := o.suffice(v, &t); covered {
@@ -49,4 +56,11 @@ func (s *Steering) convictHinters(h *kernel.Hearing, from int) {
 			s.is.Validators[h.Seat(seat).Validator].Score = wholeScore
 		}
 	}
+}
+
+func readers(l ballot.Ladder, seats int) int {
+	if rungs := l.UpTo(min(seats, kFollow)); len(rungs) > 0 {
+		return rungs.Top().Seats
+	}
+	return 0
 }

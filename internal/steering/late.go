@@ -19,7 +19,7 @@ const (
 // putsOff reports whether a call should wait for late seats, and if so has the survey note until when.
 func (s *Steering) putsOff(v *survey, p *plan, seats int, waiting []*kernel.Question) bool {
 	wait := min(Clock(seats-v.Seats()-promptSeats)*waitPerSeat, longestStall)
-	if wait <= 0 || v.count[away] == 0 || s.holdsUpMany(v, waiting[0]) {
+	if kPutOff == 0 && !s.frugal() || wait <= 0 || v.count[away] == 0 || s.holdsUpMany(v, waiting[0]) {
 		return false
 	}
 	for _, q := range waiting {

@@ -85,7 +85,9 @@ func (s *Steering) place(v *Validator) {
 	v.Current = max(v.Current, s.is.Roll.current(v.Heard, s.now.Clock))
 	lag, allowed := s.now.Clock-v.Current-s.is.Pressure, s.is.Budget.Delay // Any who took its place would have queues that long.
 	if v.Advanced > s.is.Roll.latest().SealedClock {
-		allowed = max(allowed, shortLag)
+		allowed = max(allowed, Clock(kLag)*time.Millisecond)
+		if s.frugal() {
+ allowed = max(allowed, shortLag)}
 	}
 	v.Late, v.Absent = lag > 0, lag > allowed
 	v.Behind = v.Absent && v.Advanced > v.Current && s.now.Clock < v.Advanced+s.lastChance()
@@ -93,7 +95,7 @@ func (s *Steering) place(v *Validator) {
 
 // callRoll finds who is away, and returns those who have just gone.
 func (s *Steering) callRoll() (leavers filter) {
-	s.is.Roll.advance(s.now, max(percent(s.is.Step.Usual, s.settings.Grace), leastGrace))
+	s.is.Roll.advance(s.now, max(percent(s.is.Step.Usual, s.settings.Grace), Clock(kGrace)*time.Millisecond))
 	var backlogs []Clock
 	s.is.Present, s.anyQueue = 0, false
 	for number, v := range s.members {
@@ -155,7 +157,7 @@ func (s *Steering) members(yield func(record.Validator, *Validator) bool) {
 func (s *Steering) dark() bool { return 5*s.is.Present < 2*s.k.Roster().Size() }
 
 // pressed reports whether most models have a queue, so that a spare seat would slow the others.
-func (s *Steering) pressed() bool { return s.is.Pressure > s.is.Step.Usual/4 }
+func (s *Steering) pressed() bool { return s.is.Pressure > max(s.is.Step.Usual/4, Clock(kPressed)*time.Millisecond) }
 
 // Swamped reports whether the validators are so far behind with their work that some new questions
 // should be refused. A node does that by its own queue too, but a lying one would not.
@@ -234,3 +236,5 @@ func (s *Steering) Pulse() Pulse {
 	}
 	return p
 }
+
+func (s *Steering) overworked() bool { return s.pressed() && s.is.Pressure > Clock(kOver)*time.Millisecond }

@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store/lthash"
+	"github.com/tallyhall/tallyhall/internal/sums"
 )
 
 // A Location is what the hall needs to know of an ended question.
@@ -36,6 +37,8 @@ type Result struct {
 	Asker    string `cbor:"-"`
 	Contract string `cbor:"-"`
 	Rank     uint64 `cbor:"-"`
+
+	Facts sums.Facts `cbor:"-"`
 }
 
 // NewResult returns a result as Write takes it, but for its vote record.
@@ -43,6 +46,7 @@ func NewResult(r *record.Result, seq, height uint64, leaf int, statement []byte)
 	return Result{
 		Location: Location{Seq: seq, Height: height, Request: r.Request}, ID: r.Question, Leaf: leaf, Statement: statement,
 		Owner: r.Owner, Asker: r.Asked.App, Contract: r.Contract, Rank: r.Rank(seq),
+		Facts: sums.FactsOf(seq, r),
 	}
 }
 

@@ -10,7 +10,7 @@
 // from the checkpoint writes the same again.
 //
 //	writing     write.go rows.go
-//	reading     results.go levels.go notices.go records.go files.go examine.go
+//	reading     results.go levels.go notices.go records.go files.go examine.go sums.go
 //	letting go  expiry.go cold.go limiter.go
 //	the state   checkpoint.go
 package store
@@ -35,7 +35,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/store/shelf"
 )
 
-// Every key starts with its table. A frame's kind is the table of the key that finds it.
+// Every key starts with its table, which is one of these or [sums.Table]. A frame's kind is the table of the key that finds it.
 const (
 	byApp      = 'a' // application, results before an event of its own that byOwner lacks → nothing
 	byContract = 'c' // contract, rank → seq
@@ -87,6 +87,7 @@ type shared struct {
 	writing  sync.Mutex
 	indexing sync.RWMutex // held while the database has results that the index of ids lacks
 	writer   writer
+	summing  summing
 	recent   recent // under indexing
 }
 
@@ -108,6 +109,9 @@ func unopened(fs vfs.FS, dir string) *Store {
 
 func (s *Store) open() error {
 	if err := s.openHistory(); err != nil {
+		return s.Fail(err)
+	}
+	if err := s.openSums(); err != nil {
 		return s.Fail(err)
 	}
 	return s.openShelf()

@@ -63,7 +63,7 @@ func (s *Store) Write(b Block) error {
 		s.ids.Add(b.Results[i].ID, b.Results[i].Location.Seq)
 		s.recent.add(b.Results[i].Location)
 	}
-	return nil
+	return s.sum(b.Results)
 }
 
 // A writer turns a block into frames, and the keys that find them. Its buffers serve every block.

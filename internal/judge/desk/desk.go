@@ -84,6 +84,10 @@ type Counts struct {
 	Busy, Malformed           uint64 // among CallErrors
 	PagesRead                 uint64 // in calls that got a reply, however malformed
 	InputTokens, OutputTokens uint64
+	Votes                     uint64
+
+	FetchTime, CallTime time.Duration
+	VoteTime            time.Duration // from each duty to its commitment
 }
 
 // New returns a desk that gives its records to send, which must not block for long, and must be safe for concurrent use.
@@ -189,6 +193,10 @@ func (d *Desk) Run(ctx context.Context) {
 }
 
 func (d *Desk) begin(ctx context.Context, work judge.Work) {
+	d.counting.Lock()
+	d.counts.Votes += uint64(len(work.Records.Commits))
+	d.counts.VoteTime += work.Spent
+	d.counting.Unlock()
 	if len(work.Grounds) > 0 {
 		d.unsaved <- judge.Work{Grounds: work.Grounds, Records: record.Records{Commits: work.Records.Commits}}
 		work.Records.Commits = nil
@@ -234,6 +242,7 @@ func (d *Desk) saveAndCommit() {
 }
 
 func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
+	began := time.Now()
 	page := d.web.Read(web.SheetsSince(web.Ranked(web.For(ctx, f.For()), uint64(f.Oldest)), f.SheetsSince), f.Request)
 
 	d.counting.Lock()
@@ -245,24 +254,27 @@ func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
 		fallthrough
 	default:
 		d.counts.Fetches++
+		d.counts.FetchTime += time.Since(began)
 	}
 	d.counting.Unlock()
 	d.post(func(now time.Time) { d.judge.OnFetched(now, f, &page) })
 }
 
 func (d *Desk) call(ctx context.Context, c *judge.Call, hearing record.HearingID, payer string) {
+	began := time.Now()
 	reply, spent, err := Ask(ctx, d.model, c)
-	d.countCall(c, spent, err)
+	d.countCall(c, spent, time.Since(began), err)
 	d.post(func(now time.Time) {
 		d.tab.Spend(now, d.clock, hearing, payer, record.Tokens{Input: uint64(spent.Input), Output: uint64(spent.Output)})
 		d.judge.OnAnswered(now, c, reply, err)
 	})
 }
 
-func (d *Desk) countCall(c *judge.Call, spent model.Tokens, err error) {
+func (d *Desk) countCall(c *judge.Call, spent model.Tokens, took time.Duration, err error) {
 	d.counting.Lock()
 	defer d.counting.Unlock()
 	d.counts.Calls++
+	d.counts.CallTime += took
 	d.counts.InputTokens += uint64(spent.Input)
 	d.counts.OutputTokens += uint64(spent.Output)
 	malformed := errors.Is(err, judge.ErrMalformed)

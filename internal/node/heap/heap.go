@@ -4,6 +4,7 @@ package heap
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -34,7 +35,14 @@ func Tune(ctx context.Context, growth int, limit int64) {
 
 // TuneNode is [Tune] for a node among so many validators. It also takes at once the memory that such a network needs at its peak. The first
 // touch of a page is slow, above all in a virtual machine, and a heap that grew with the load would pay for that at the worst time.
-func TuneNode(ctx context.Context, validators int) { planFor(validators).follow(ctx) }
+//
+// A node that serves no profiler has no use for samples of its allocations, and takes none.
+func TuneNode(ctx context.Context, validators int, isProfiled bool) {
+	if !isProfiled {
+		runtime.MemProfileRate = 0
+	}
+	planFor(validators).follow(ctx)
+}
 
 func planFor(validators int) plan {
 	const fullSize = 400 // validators
@@ -48,6 +56,7 @@ func (p plan) follow(ctx context.Context) {
 	}
 	prepare(p.most+p.most/8, p.least) // An eighth is for stacks and gaps.
 	debug.SetGCPercent(int(p.growth))
+	go keepHuge(ctx)
 	go func() {
 		const leastLive = 4 << 20 // The runtime takes its percentage of no less.
 		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"}}

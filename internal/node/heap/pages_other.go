@@ -2,4 +2,8 @@
 
 package heap
 
+import "context"
+
 func prepare(_, _ int64) {}
+
+func keepHuge(context.Context) {}

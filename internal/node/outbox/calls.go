@@ -20,7 +20,9 @@ func (o *Outbox) TooLate() {
 func (o *Outbox) FirstCall(height uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.call(o.height+1 >= height)
+	hasApplied := o.height+1 >= height
+	o.prompt = o.prompt && hasApplied // A hall that has stalled must not keep back what needs no hall.
+	o.call(hasApplied)
 }
 
 // LastCall says that those votes are ending. If nothing has left since the block was made, what is ready waits no longer.
@@ -33,6 +35,15 @@ func (o *Outbox) LastCall() {
 		o.sendBy(time.Now())
 	}
 	o.call(true)
+}
+
+// Flush sends what is ready, however little that is.
+func (o *Outbox) Flush() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if !o.due.IsZero() {
+		o.sendBy(time.Now())
+	}
 }
 
 // isWorthABatch reports whether what is ready would hold up the next block for longer than

@@ -222,6 +222,24 @@ func TestOnlySharesAndRevealsJumpTheTimer(t *testing.T) {
 	})
 }
 
+func TestARevealAheadOfTheHallWaitsForTheResponseUnlessTheHallStalls(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		share := record.Records{Shares: []record.Share{{Height: 1}}}
+		d.Say(share)
+		d.block(d.sent(linger, 1)...) // It is prompt.
+		d.Say(share)
+		d.sent(linger, 1)
+
+		d.Say(record.Records{Reveals: []record.Reveal{{Hearing: 1}}})
+		d.sent(blockPatience/4, 0)
+		d.TooLate()
+		d.FirstCall(d.Outbox.height + 2)
+		d.LastCall()
+		d.sent(0, 1)
+	})
+}
+
 func TestOneBatchAnswersEachBlock(t *testing.T) {
 	run(t, func(d *rig) {
 		d.greet()
@@ -374,6 +392,21 @@ func TestANodeWhoseResponsesAreAwaitedSendsOneBatchABlock(t *testing.T) {
 		d.sent(linger, 0)
 		d.block(response...)
 		d.sent(0, 1)
+	})
+}
+
+func TestAFlushSendsEvenOneRecordThatMissedTheResponse(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		d.Say(share(d.height))
+		d.sent(linger, 1)
+		d.Say(commit(1))
+		d.LastCall()
+		d.sent(linger, 0)
+		d.Flush()
+		d.sent(0, 1)
+		d.Flush()
+		d.sent(linger, 0)
 	})
 }
 

@@ -22,8 +22,8 @@ type Decision struct {
 	ids      *store.IDSum // see [pending]
 }
 
-func newDecision(block *Block) *Decision {
-	d := &Decision{leaves: spareStatements.Get().(*statements), replayed: block.stored != nil, kept: make(chan struct{}), ids: new(store.IDSum)}
+func (r *Replica) newDecision(block *Block) *Decision {
+	d := &Decision{leaves: r.statements.take(), replayed: block.stored != nil, kept: make(chan struct{}), ids: new(store.IDSum)}
 	d.Block, d.leaves.block.Level.Height = block.Block, block.Height
 	return d
 }
@@ -44,10 +44,11 @@ func nothingPending(height uint64) *pending {
 
 // Keep stores a decision, and wakes those who wait for it. It may run beside the next Decide, and never reads the hall.
 func (r *Replica) Keep(d *Decision) (Applied, error) {
-	defer d.leaves.release()
+	defer r.statements.leave(d.leaves)
+	defer d.leaves.reset()
 	err := r.store.Err()
 	if !d.replayed {
-		err = r.store.Write(*d.leaves.block)
+		err = r.store.Write(d.leaves.block)
 	}
 	for i, q := range d.Effects.Ended {
 		r.ids.Add(q.ID, d.leaves.block.Level.Total.Ended-uint64(len(d.Effects.Ended)-1-i))

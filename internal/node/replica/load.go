@@ -85,7 +85,7 @@ func (l *Loader) Finish(last record.Statement) error {
 	r, now := l.replica, l.hall.Now()
 	l.draft = r.take()
 	<-l.draft.encoded
-	leaves := &statements{block: &store.Block{Level: store.Level{Height: now.Height}}}
+	leaves := &statements{block: store.Block{Level: store.Level{Height: now.Height}}}
 	r.state(leaves, Applied{Block: hall.Block{Time: time.UnixMilli(now.Unix)}}, l.draft, new(Block))
 	leaves.add(last)
 	l.Level = leaves.block.Level

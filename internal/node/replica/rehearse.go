@@ -34,7 +34,9 @@ func (p *preview) shows(raw order.Block, e *Epoch) bool {
 // need not. It takes one core, and leaves the rest to the vote.
 func (in *Inspector) Preview(raw order.Block) *Block {
 	p := &preview{raw: raw, epoch: in.ahead.Load()}
-	p.block = sync.OnceValue(func() *Block { return in.inspect(in.newBlock(raw, p.epoch), raw.Entries, 1) })
+	b := in.newBlock(raw, p.epoch)
+	b.holders.Add(1) // for this caller, as well as that of Inspect
+	p.block = sync.OnceValue(func() *Block { return in.inspect(b, raw.Entries, 1) })
 	in.preview.Store(p)
 	return p.block()
 }

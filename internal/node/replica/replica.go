@@ -5,7 +5,7 @@
 // of one log agree to the byte, whenever and however often either restarted.
 // It neither speaks nor knows the time.
 //
-//	before a block  inspect.go rehearse.go responses.go replay.go
+//	before a block  inspect.go rehearse.go responses.go replay.go spare.go
 //	deciding it     replica.go lobby.go statements.go epoch.go jam.go closed.go
 //	keeping it      keep.go checkpoint.go
 //	readers         archive.go wait.go early.go
@@ -54,6 +54,7 @@ type Replica struct {
 	waiters    *waiters
 	early      early
 	register   *register.Register
+	statements spares[statements]
 
 	ended, logBytes atomic.Uint64 // since the genesis
 	saving          atomic.Bool   // a checkpoint
@@ -106,6 +107,7 @@ type Applied struct {
 // The store must just have been opened, since the replica takes over its shelf.
 func Open(network record.Network, genesis *home.Genesis, self record.Validator, s *store.Store) (*Replica, error) {
 	r := &Replica{Inspector: NewInspector(network, genesis), Listener: deaf{}, genesis: genesis, store: s, waiters: newWaiters()}
+	r.statements = make(spares[statements], blocksUnderWay)
 	r.register = register.New(register.Depth, r.archived)
 	r.epoch.Store(r.ahead.Load())
 	r.latest.Store(nothingPending(0))
@@ -152,7 +154,7 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 func (r *Replica) Decide(block *Block) (*Decision, error) {
 	r.Rest()
 	r.Rehearse(block)
-	d := newDecision(block)
+	d := r.newDecision(block)
 	var err error
 	if block.Epoch != r.Epoch() {
 		if d.Block.Change, err = r.begin(block.Epoch); err != nil {
@@ -160,7 +162,7 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 		}
 		r.lobby.dismiss(d.Block.Change.NewKeys)
 	}
-	if err := r.collect(block, &d.Block, d.leaves.block); err != nil {
+	if err := r.collect(block, &d.Block, &d.leaves.block); err != nil {
 		return nil, err
 	}
 	passage := r.passageOf(block)
@@ -210,7 +212,7 @@ func (r *Replica) root(block *Block, d *Decision) error {
 	if needsSeal {
 		go func() { page <- r.register.Turn(r.hall, d.Block.Batches, &d.Effects) }()
 	}
-	written := d.leaves.block
+	written := &d.leaves.block
 	written.Spotless = !block.blemished.Load() && len(d.Block.BadShares) == 0
 	r.logBytes.Add(uint64(block.Bytes))
 	written.Notices = store.Notices{Ended: r.ended.Load(), Height: block.Height, List: view.AppendNotices(written.Notices.List, r.hall, d.Effects)}

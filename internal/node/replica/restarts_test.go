@@ -136,7 +136,7 @@ func followAndRestart(t *testing.T, seed uint64) {
 			send(record.Ask, policy(), `{"incident":%q}`, incident())
 		case x < 52:
 			var ids []string
-			for _, q := range slices.AppendSeq(slices.Collect(plain.InMemory), plain.Shelved(plain.Now().Height, record.QuestionID{})) {
+			for _, q := range slices.AppendSeq(slices.Collect(plain.InMemory), plain.AllShelved()) {
 				if q.Status == certificate.Accepted {
 					ids = append(ids, q.ID.String())
 				}
@@ -280,7 +280,7 @@ func followAndRestart(t *testing.T, seed uint64) {
 		for i, n := range nodes {
 			follow(n, false)
 			if r.IntN(4) == 0 { // Readers leave hints on the shelf that other nodes lack.
-				for range n.hall.Shelved(uint64(r.IntN(height+1)), record.QuestionID{}) {
+				for range n.hall.AllShelved() {
 				}
 				for range n.hall.Books().Watches("app", "") {
 				}

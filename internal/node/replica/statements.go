@@ -3,7 +3,6 @@ package replica
 import (
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
@@ -19,24 +18,21 @@ import (
 
 // statements gathers what one height's seal will vouch for.
 type statements struct {
-	block    *store.Block
+	block    store.Block
 	next     record.Statement // is encoded from here, so that none needs memory of its own
 	encoded  record.Arena
 	endings  []ending
 	encoders []*encoder // one for each core
 }
 
-// A block's encodings take megabytes, and nothing refers to them once the store has had them. Its leaves outlast that.
-var spareStatements = sync.Pool{New: func() any { return &statements{block: new(store.Block)} }}
-
-func (s *statements) release() {
-	*s.block = store.Block{Results: emptied(s.block.Results), Notices: store.Notices{List: emptied(s.block.Notices.List)}}
+// reset is for when the store has had the block. Nothing then refers to its encodings, which take megabytes, but its leaves outlast that.
+func (s *statements) reset() {
+	s.block = store.Block{Results: emptied(s.block.Results), Notices: store.Notices{List: emptied(s.block.Notices.List)}}
 	s.encoded, s.endings = s.encoded[:0], emptied(s.endings)
 	for _, e := range s.encoders {
 		e.records.Reset()
 		e.encoded = e.encoded[:0]
 	}
-	spareStatements.Put(s)
 }
 
 func emptied[T any](list []T) []T { return slices.Delete(list, 0, len(list)) }

@@ -3,6 +3,7 @@ package shelf
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -26,6 +27,9 @@ type Layer struct {
 // rowBytes is the memory that a row takes beside its key and value.
 const rowBytes = 120
 
+// batchRowBytes is the most that it takes beside those in a batch: a kind, two lengths and a checksum.
+const batchRowBytes = 1 + 2*binary.MaxVarintLen32 + checksumBytes
+
 func newLayer() *Layer {
 	l := &Layer{summed: make(chan struct{})}
 	l.order.begin(&l.rowSet)
@@ -33,12 +37,14 @@ func newLayer() *Layer {
 }
 
 func (l *Layer) set(key, value []byte) {
-	r, isNew := l.place(key)
-	if isNew {
-		l.bytes += uint64(rowBytes + len(key))
-		l.order.expect(l.entry(len(l.rows) - 1))
+	hash := hashOf(key)
+	if r := l.find(key, hash); r != nil {
+		l.bytes, r.value = l.bytes+uint64(len(value))-uint64(len(r.value)), value
+		return
 	}
-	l.bytes, r.value = l.bytes+uint64(len(value))-uint64(len(r.value)), value
+	l.add(key, value, hash)
+	l.bytes += uint64(rowBytes + len(key) + len(value))
+	l.order.expect(l.entry(len(l.rows) - 1))
 }
 
 func find(layers []*Layer, key []byte) (value []byte, changed bool) {
@@ -56,7 +62,9 @@ func (s *Shelf) Cut(height uint64) *Layer {
 	s.relaying.Lock()
 	defer s.relaying.Unlock()
 	layers := *s.layers.Load()
-	s.layers.Store(new(slices.Concat([]*Layer{newLayer()}, layers)))
+	next := newLayer()
+	next.resize(layers[0].Rows()) // It will probably be as large, and the hall would stand still each time that it grew.
+	s.layers.Store(new(slices.Concat([]*Layer{next}, layers)))
 	l, below, before := layers[0], layers[1:], s.mark.Load()
 	s.users.Go(func() {
 		defer close(l.summed)
@@ -118,9 +126,9 @@ func (s *Shelf) Save(l *Layer) error {
 	layers = layers[slices.Index(layers, l):]
 	var size uint64
 	for _, saved := range layers {
-		size += saved.bytes
+		size += saved.bytes - uint64(saved.Rows())*(rowBytes-batchRowBytes)
 	}
-	batch := s.db.NewBatchWithSize(int(size))
+	batch := s.db.NewBatchWithSize(int(size) + markBytes)
 	defer batch.Close()
 	for i, saved := range layers {
 		for _, e := range saved.sorted {

@@ -3714,7 +3714,7 @@ export interface operations {
                 limit?: number;
                 /** @description Only those on contracts made from this. */
                 template?: string;
-                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. Naming an application makes a list of ended questions quick, however many others the network has. */
+                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. */
                 owner?: string;
                 /** @description Only those that this application or holder asked. */
                 app?: string;
@@ -4433,7 +4433,7 @@ export interface operations {
                 limit?: number;
                 /** @description Only those on contracts made from this. */
                 template?: string;
-                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. Naming an application makes a list of ended questions quick, however many others the network has. */
+                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. */
                 owner?: string;
                 /** @description Only those that this application or holder asked. */
                 app?: string;
@@ -4541,7 +4541,7 @@ export interface operations {
             query?: {
                 /** @description Only those on contracts made from this. */
                 template?: string;
-                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. Naming an application makes a list of ended questions quick, however many others the network has. */
+                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. */
                 owner?: string;
                 /** @description Only those that this application or holder asked. */
                 app?: string;
