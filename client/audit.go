@@ -35,13 +35,14 @@ type AuditRow struct {
 	EndedAt  time.Time `json:"ended_at"`
 	Paid     int64     `json:"paid"`
 	Currency string    `json:"currency"`
+	Adjusted bool      `json:"adjusted,omitempty"` // its answer is an adjuster's word
 	Proof    Proof     `json:"proof"`
 }
 
 func auditRow(seq uint64, q *Question, proof Proof) *AuditRow {
 	return &AuditRow{
 		Seq: seq, ID: q.ID, Contract: q.Contract, Template: q.Template, Key: q.Key,
-		Status: q.Status, EndedAt: q.EndedAt, Paid: q.Paid, Currency: q.Currency, Proof: proof,
+		Status: q.Status, EndedAt: q.EndedAt, Paid: q.Paid, Currency: q.Currency, Adjusted: q.IsAdjusted(), Proof: proof,
 	}
 }
 
@@ -72,7 +73,8 @@ type AuditStart struct {
 type AuditTotal struct {
 	Final        int    `json:"final"`
 	Undetermined int    `json:"undetermined"`
-	Paid         []Paid `json:"paid"` // for each currency in which anything was, in order
+	Paid         []Paid `json:"paid"`            // for each currency in which anything was, in order
+	Ruled        []Paid `json:"ruled,omitempty"` // the part of that which rests on an adjuster's word
 }
 
 // Paid is the payments in one currency.
@@ -91,12 +93,20 @@ func (t *AuditTotal) add(q *AuditRow) {
 	if q.Paid == 0 {
 		return
 	}
-	i, found := slices.BinarySearchFunc(t.Paid, q.Currency, func(p Paid, currency string) int { return cmp.Compare(p.Currency, currency) })
-	if !found {
-		t.Paid = slices.Insert(t.Paid, i, Paid{Currency: q.Currency, Amount: new(big.Int)})
+	t.Paid = withPayment(t.Paid, q)
+	if q.Adjusted {
+		t.Ruled = withPayment(t.Ruled, q)
 	}
-	t.Paid[i].Payments++
-	t.Paid[i].Amount.Add(t.Paid[i].Amount, big.NewInt(q.Paid))
+}
+
+func withPayment(sums []Paid, q *AuditRow) []Paid {
+	i, found := slices.BinarySearchFunc(sums, q.Currency, func(p Paid, currency string) int { return cmp.Compare(p.Currency, currency) })
+	if !found {
+		sums = slices.Insert(sums, i, Paid{Currency: q.Currency, Amount: new(big.Int)})
+	}
+	sums[i].Payments++
+	sums[i].Amount.Add(sums[i].Amount, big.NewInt(q.Paid))
+	return sums
 }
 
 // Audit yields the lines of a bundle: every result on the application's contracts that ended from one time until another,

@@ -17,6 +17,7 @@ type Template struct {
 	Capacity   string   `json:"capacity,omitempty" doc:"What a site can carry on this network, in words."`
 	About      string   `json:"about,omitempty" doc:"Its promise, in its author's words."`
 	Args       []Arg    `json:"args,omitempty" doc:"What a question on it may bring."`
+	Answer     []Arg    `json:"answer,omitempty" doc:"The fields of its answer, which an adjuster fills in."`
 	TakesLinks bool     `json:"takes_links,omitempty" doc:"The parties may add articles for validators to read."`
 	Retired    bool     `json:"retired,omitempty" doc:"No policy can be made from it, or moved to it."`
 	Warnings   []string `json:"warnings,omitempty"`
@@ -31,6 +32,7 @@ type Policy struct {
 	Askers     []string        `json:"askers,omitempty" doc:"Other applications that may ask and appeal."`
 	Appellants []string        `json:"appellants,omitempty" doc:"Other applications that may only appeal."`
 	Holder     string          `json:"holder,omitempty" pattern:"^[0-9a-f]{64}$" doc:"A public key, which may read, ask and appeal without being enrolled."`
+	Adjuster   string          `json:"adjuster,omitempty" maxLength:"128" doc:"An application on neither side, which may read the policy and rule on its unresolved claims."`
 	// Public lets anyone check the contract's answers with no key, as a market's traders must. It is off since claims
 	// are private. Not measured; the nearest entry is journal/access.md.
 	Public bool      `json:"public,omitempty" doc:"Anyone may read it and its questions."`
@@ -54,6 +56,7 @@ type Contract struct {
 	CoverLeft  *int64          `json:"cover_left,omitempty" doc:"The most that an incident could still be paid under the present terms. Absent if they have no limit."`
 	Askers     []string        `json:"askers,omitempty"`
 	Appellants []string        `json:"appellants,omitempty"`
+	Adjuster   string          `json:"adjuster,omitempty" doc:"The application that may rule on its unresolved claims."`
 	Positions  uint64          `json:"positions" doc:"Outcomes accepted so far."`
 	Docket     []string        `json:"docket" doc:"The oldest accepted outcomes that have yet to end, at most 100."`
 
@@ -77,6 +80,7 @@ type Contract struct {
 type Rights struct {
 	MayAsk    bool    `json:"may_ask"`
 	MayAppeal bool    `json:"may_appeal" doc:"The question that was named, now."`
+	MayRule   bool    `json:"may_rule,omitempty" doc:"The reader is the policy's adjuster."`
 	Side      string  `json:"side,omitempty" enum:"payer,claimant" doc:"Absent for one who is no party."`
 	Window    *Window `json:"window,omitempty" doc:"The reader's share of its side's window, if the question that was named is accepted. A holder and the applications on its side each have their own appeals."`
 }

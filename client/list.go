@@ -45,6 +45,7 @@ type Filter struct {
 	Parked   bool
 	Paid     bool // only those that have paid something
 	ToRetry  bool // only the unresolved claims that have no question under their [RetryKey], by the client or by their asker
+	ToRule   bool // only the unresolved claims that await their adjuster's ruling, on any contract that names the client
 
 	// Each span includes its start and leaves out its end.
 	AskedAfter, AskedBefore time.Time
@@ -53,9 +54,6 @@ type Filter struct {
 
 	PageSize int // 1,000 by default, since each page waits for the log
 }
-
-// RetryKey is the key under which a claim is asked again. An application can thus retry it only once.
-func RetryKey(id string) string { return id + "/retry" }
 
 func (f Filter) query() url.Values {
 	query := url.Values{}
@@ -67,7 +65,7 @@ func (f Filter) query() url.Values {
 			query.Set(name, text)
 		}
 	}
-	for name, set := range map[string]bool{"named": f.Named, "disputed": f.Disputed, "parked": f.Parked, "paid": f.Paid, "to_retry": f.ToRetry} {
+	for name, set := range map[string]bool{"named": f.Named, "disputed": f.Disputed, "parked": f.Parked, "paid": f.Paid, "to_retry": f.ToRetry, "to_rule": f.ToRule} {
 		if set {
 			query.Set(name, "true")
 		}

@@ -21,6 +21,8 @@ type Move struct {
 	Params   json.RawMessage `json:"params,omitempty" doc:"Those that change. One that an amendment could change applies from now on, unless earlier is replace."`
 	Earlier  string          `json:"earlier,omitempty" enum:"offer,keep,replace" doc:"Which edition judges the incidents that began before the move. offer, the default: either, as whoever asks chooses. keep: the old one. replace: the new one."`
 	Holder   string          `json:"holder,omitempty" pattern:"^[0-9a-f]{64}$" doc:"A new public key for the policy's holder. It goes with no template, params or earlier, and always needs consent."`
+	Adjuster *string         `json:"adjuster,omitempty" maxLength:"128" doc:"The policy's new adjuster, or an empty name for none. It goes with nothing else, and needs the consent of any claimants."`
+	Loss     *LossDate       `json:"loss,omitempty" doc:"When the loss behind an unresolved claim began, for its adjuster. It goes with nothing else, and needs the consent of any claimants."`
 	Propose  bool            `json:"propose,omitempty" doc:"If the move needs the claimant's consent, wait for that. Otherwise such a move is refused."`
 }
 

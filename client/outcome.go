@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // An Outcome says what an ended question means for the claimant. Paid alone cannot
@@ -20,17 +22,16 @@ const (
 	OutcomeInconclusive Outcome = "inconclusive"
 )
 
-// unsettling are the notes which say that more may be owed than was awarded.
-var unsettling = []string{
-	"across_threshold", "at_least", "began_after_asked", "beginning_in_doubt", "incident_undated", "not_worked_out", "too_early",
-}
-
 // OutcomeOf returns that of a final answer. Everything that it reads is sealed, so
 // each SDK works it out from a result's proof, and results of earlier releases have one too.
 func OutcomeOf(answer []byte, award, paid int64, note string) Outcome {
-	notes := strings.Split(note, ",")
+	const usual = 8 // so many need no allocation, and a validator does this for every result
+	notes := make([]string, 0, usual)
+	for code := range strings.SplitSeq(note, ",") {
+		notes = append(notes, code)
+	}
 	switch {
-	case len(answer) == 0, isInconclusive(answer), slices.ContainsFunc(notes, func(n string) bool { return slices.Contains(unsettling, n) }):
+	case record.IsUnsettled(answer, note):
 		return OutcomeUnresolved
 	case !slices.Contains(notes, noteAnyBeginning) && mayBeShortForADate(answer, award, paid, notes):
 		return OutcomeUnresolved
@@ -50,6 +51,9 @@ func mayBeShortForADate(answer []byte, award, paid int64, notes []string) bool {
 }
 
 func hasSpanOfTime(answer []byte) bool {
+	if !bytes.Contains(answer, []byte(`"at_least"`)) { // A sealed answer is canonical JSON.
+		return false
+	}
 	var fields map[string]any
 	_ = json.Unmarshal(answer, &fields) // What is no object has no span.
 	for _, value := range fields {
@@ -73,12 +77,5 @@ func NoteToSeal(answer []byte, award, paid int64, note string) string {
 	return note
 }
 
-func isInconclusive(answer []byte) bool { return bytes.HasPrefix(answer, []byte(`{"inconclusive"`)) }
-
-// Picks reports whether a [Filter] for this outcome picks a question. An accepted question counts by its answer so far.
-func (o Outcome) Picks(q *Question) bool {
-	if o == OutcomeInconclusive {
-		return isInconclusive(q.Answer)
-	}
-	return q.Status != Pending && o == OutcomeOf(q.Answer, q.Award, q.Paid, q.Note)
-}
+// IsInconclusive reports whether an answer says that it is too early to tell, or that the sources conflict.
+func IsInconclusive(answer []byte) bool { return record.IsInconclusive(answer) }

@@ -75,7 +75,7 @@ func TestAnOldResultThatOnlyMetItsLimitIsAwarded(t *testing.T) {
 func TestOnlySettledEvidenceDenies(t *testing.T) {
 	for _, e := range endings {
 		q := client.Sealed(e.result())
-		if q.Outcome != e.want || !e.want.Picks(&q) {
+		if q.Outcome != e.want {
 			t.Errorf("%s: the outcome is %q, want %q", e.name, q.Outcome, e.want)
 		}
 	}

@@ -51,7 +51,7 @@ type Question struct {
 	Answer   json.RawMessage `json:"answer,omitempty" doc:"Present while accepted, and when final."`
 	Ranges   json.RawMessage `json:"ranges,omitempty" doc:"With the answer: for each of its numbers, the min and the max among the validators who agreed."`
 	Quotes   []Quote         `json:"quotes,omitempty" doc:"For a final one-off question: the passages that one validator gave, of those who agreed. The other validators did not check them. A list has them only with proofs."`
-	Note     string          `json:"note,omitempty" doc:"Codes for why the sum differs from what the answer alone suggests, such as already_paid, joined by commas."`
+	Note     string          `json:"note,omitempty" doc:"Codes for why the sum differs from what the answer alone suggests, such as already_paid, joined by commas. With adjusted, the answer is an adjuster's word."`
 	Award    int64           `json:"award" doc:"What the answer is worth."`
 	Paid     int64           `json:"paid" doc:"What settling paid of the award; 0 until final."`
 	Tokens   Tokens          `json:"tokens" doc:"What its finished rounds cost, by their seats' reports. Of questions that share a hearing, the first to be decided shows its cost."`
@@ -65,7 +65,7 @@ type Question struct {
 	Parked          *Parked   `json:"parked,omitempty" doc:"Why it cannot go on for now."`
 	WaitsBehind     *Behind   `json:"waits_behind,omitempty" doc:"The outcome on the same contract that must end first."`
 
-	Cause         string     `json:"cause,omitempty" enum:"disagreement,contract_failed,fault,needs_move,beginning_in_doubt,refuted" doc:"Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, or an appeal of another claim refuted its report after its last review. Only results of rules 4 have beginning_in_doubt, which is now a note."`
+	Cause         string     `json:"cause,omitempty" enum:"disagreement,contract_failed,fault,needs_move,beginning_in_doubt,refuted" doc:"Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, or an appeal of another claim refuted its report after its last review, or the loss that an adjuster ruled on. Only results of rules 4 have beginning_in_doubt, which is now a note."`
 	Reason        string     `json:"reason,omitempty" doc:"The same, as a sentence. With the note link_unread, it names the link."`
 	EndedAt       time.Time  `json:"ended_at,omitzero" required:"false"`
 	Terms         string     `json:"terms,omitempty" doc:"The digest of the template's source and of the parameters that applied."`

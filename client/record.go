@@ -82,7 +82,7 @@ type Hearing struct {
 	Reveals     int    `json:"reveals" doc:"How many have revealed it."`
 	Agreed      int    `json:"agreed" doc:"How many of those agree with the middle answer; 0 until there is a verdict."`
 
-	Verdict string `json:"verdict" enum:"open,passed,split,short,repeated" doc:"split: honest validators were on both sides. short: no bar was reached. repeated: no bar was reached, so the same draw read again."`
+	Verdict string `json:"verdict" enum:"open,passed,split,short,repeated,adjusted" doc:"adjusted: an adjuster gave the answer, and no seat was called. split: honest validators were on both sides. short: no bar was reached. repeated: no bar was reached, so the same draw read again."`
 	Rung    int    `json:"rung,omitempty" doc:"It was decided among the first so many seats,"`
 	Bar     int    `json:"bar,omitempty" doc:"of which so many had to agree."`
 	Sure    bool   `json:"sure,omitempty" doc:"It passed a bar that a third of liars reach only with the contract's risk."`
@@ -152,6 +152,7 @@ type Draw struct {
 // commitments are closed, and only then may it reveal.
 type Seat struct {
 	Validator  int    `json:"validator"`
+	Model      string `json:"model,omitempty" doc:"Only in an export: the model that its validator had named when it committed."`
 	Committed  uint64 `json:"committed,omitempty" doc:"The height at which its commitment reached the log."`
 	Closed     uint64 `json:"closed,omitempty" doc:"The height at which it was first allowed to reveal."`
 	Revealed   uint64 `json:"revealed,omitempty" doc:"The height at which it did."`

@@ -75,6 +75,21 @@ groups:
           summary: "{{ $labels.instance }} found its data damaged, and has had to get it again from its peers."
           runbook: docs/MONITORING.md#datawasdamaged
 
+      - alert: ArchiveFailing
+        expr: max_over_time(tallyhall_archive_failing{job="tallyhall"}[15m]) == 1 or increase(tallyhall_archive_read_errors_total{job="tallyhall"}[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its archive, or read old claims from it."
+          runbook: docs/MONITORING.md#archivefailing
+
+      - alert: OldResultsMissing
+        expr: tallyhall_missing_blocks{job="tallyhall"} > 0 and changes(tallyhall_missing_blocks{job="tallyhall"}[15m]) == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} lacks old results, and has fetched none for a quarter of an hour or more."
+          runbook: docs/MONITORING.md#oldresultsmissing
+
       - alert: ValidatorBehind
         expr: tallyhall_caught_up{job="tallyhall"} == 0
         for: 5m

@@ -60,6 +60,16 @@ tests:
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 25m, exp_samples: [{labels: "{}", value: 1}]}
 
+  - name: one failed read of the archive is told of
+    interval: 1m
+    input_series:
+      - {series: 'tallyhall_archive_failing{job="tallyhall",instance="a"}', values: 0x60}
+      - {series: 'tallyhall_archive_read_errors_total{job="tallyhall",instance="a"}', values: 0x20 1x40}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 19m, exp_samples: []}
+      - {expr: 'count(ALERTS{alertname="ArchiveFailing",alertstate="firing"})', eval_time: 25m, exp_samples: [{labels: "{}", value: 1}]}
+      - {expr: ALERTS, eval_time: 45m, exp_samples: []}
+
   - name: a rebuild between two scrapes is told of for an hour
     interval: 1m
     input_series:

@@ -47,6 +47,8 @@ func TestTheDeskStatesNothingFalse(t *testing.T) {
 		"totals go singly and end with the page":  totalsGoSinglyAndEndWithTheirPage,
 		"a search and a filter drop no match":     aSearchAndAFilterDropNoMatch,
 		"mistakes are told in the desk's words":   mistakesAreToldInTheDesksWords,
+		"a claim is retried from its queue":       aClaimIsRetriedFromItsQueue,
+		"an adjuster is named, and rules":         anAdjusterIsNamedAndRulesInTheDesk,
 		"every validator is counted":              everyValidatorIsCounted,
 	})
 }

@@ -16,7 +16,7 @@ var files embed.FS
 var Names = []string{"port_closure", "flight_delay", "wildfire_order", "outage_cause"}
 
 // All adds the examples from elsewhere, which have only their saved pages.
-var All = slices.Concat(Names, []string{"port_reports", "earthquake_cover", "event_market", "match_market", "bounty", "inspection_score"})
+var All = slices.Concat(Names, []string{"port_reports", "earthquake_cover", "hurricane_cover", "event_market", "match_market", "bounty", "inspection_score"})
 
 // Pages holds the saved pages, as HOST/SECTION/…. Each example has a section.
 var Pages, _ = fs.Sub(files, "pages")

@@ -27,6 +27,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [flat-kernel](flat-kernel.md) | Seats are recycled rows, and votes are read and ruled on beside the hall. Questions and answers stay ordinary Go, and the budget is missed. |
 | [counting-ahead](counting-ahead.md) | Votes are counted while their block is voted on, and hearings are fetched from memory in groups. That takes a third off the serial time, and under a tenth off all CPU. |
 | [rows](rows.md) | Steering looks at fewer hearings, and hearings and counts take half the memory. Questions stay ordinary Go, and the aim of 4 kB each is missed. |
+| [instructions](instructions.md) | The hall is bound by its instructions, and not by memory. A vote's majority spares its ranking, and each cause has a budget. Fewer looks lost among silent liars. |
 | [two-families](two-families.md) | Every answer needs two operators and two model families, and a misreading counts once for only a minute. |
 | [steering](steering.md) | Every steering rule, and what switching it off costs. |
 | [final-runs](final-runs.md) | Every scenario on the second design, in simulated time and on real machines. |
@@ -80,6 +81,10 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [storage](storage.md) | Sync nothing but the checkpoint, and encode that while later blocks are applied. |
 | [segments](segments.md) | Append history to files, name hearings by digest, and find ids without filters. |
 | [shelf](shelf.md) | Keep on disk only the shelf of the saved checkpoint, and seal it by a sum that needs no rereading. |
+| [archive](archive.md) | Move old history to a folder or a bucket that nobody need trust. |
+| [lists](lists.md) | Add results up by class in a tree, and let lists and totals read only what they want. |
+| [long-windows](long-windows.md) | Read the questions of ending windows ahead, and let the shelf grow to 14 million. |
+| [leaping](leaping.md) | Let an empty disk vote once it has the sealed ids, and fetch old results afterward. |
 | [snapshots](snapshots.md) | Prune the log, and let a node that is far behind verify history forward from any peer. |
 | [changing-the-log](changing-the-log.md) | The log checks a change itself, and a signed header proves which of several signed changes won. Says what past keys can forge. |
 
@@ -129,6 +134,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [What the fixes of rules 4 cost](cost-of-rules-4.md) | 0.2 s of the p99 wait, and 9% of the CPU |
 | [slow-machines](slow-machines.md) | A late validator is drawn last at once, but keeps its seats. The budget was right: the machines were full. |
 | [closing-the-loop](closing-the-loop.md) | A slow block gathers more bytes, and no rig on one machine could show that. Two now do, and the lab reports the loop's gain. |
+| [revealing-ahead](revealing-ahead.md) | A seat reveals when a decided block shows enough commitments, without waiting for its hall. Revealing on a proposal would let a copier gain. |
 | [spreading-ahead](spreading-ahead.md) | The next proposer streams entries before its block is made. It waits for responses only while the hall is light, and one that has stopped is soon passed over. |
 | [a-door-for-the-log](a-door-for-the-log.md) | Nodes refuse a share of new questions while steps are both long and full, and so a surge ends more of them. |
 | [a-budget-of-seats](a-budget-of-seats.md) | Seats are called from a budget that follows the validators' stated speed. It replaced the rules for strain. |
@@ -145,6 +151,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [batches-in-bits](batches-in-bits.md) | Pack a batch's numbers in bits, and its texts in a fixed code. A question takes a fifth fewer bytes of log, for 2 µs. |
 | [signatures-in-lanes](signatures-in-lanes.md) | Check groups of signatures in vector registers. That takes a third off with AVX2, and nearly two thirds with AVX-512 IFMA. |
 | [keeping-for-less](keeping-for-less.md) | What a question costs outside the kernel, by cause. Its CPU fell by a sixth, where the aim was a half. Entering questions in the register on demand loses. |
+| [less-garbage](less-garbage.md) | Code in huge pages saves a twentieth of a validator's CPU, and the runtime's monitor took more than any profile showed. Less garbage gained little, and a profile-guided build nothing. |
 | [node-cpu](node-cpu.md) | Check signatures in groups, and do all that can be done while a block is voted on. Huge pages gained nothing. |
 | [cost-of-a-block](cost-of-a-block.md) | The 15 cores were a fault of the benchmark. Remember awards, sites and lately asked contracts; a block under hearings still takes 1.4 cores on a busy machine. |
 | [catching-up](catching-up.md) | Replay only the hall, from a checkpoint that follows the log's bytes. About 15 s after a 20 s outage, not the 10 that we wanted. |
@@ -190,6 +197,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [benching-the-honest](benching-the-honest.md) | A dissent that a model family shares weighs a twelfth, and marks fade while a validator is away. |
 | [steering-for-less](steering-for-less.md) | One passage a hearing, a split that is read only twice, raced comparisons, and calls that wait for stalled seats. |
 | [the-tail-of-machines](the-tail-of-machines.md) | The simulator has machines that lose time to their hosts. No threshold of steering shortened the p99 among them, and more spare seats made it worse. |
+| [seats-in-the-story](seats-in-the-story.md) | In a story the models are full. Cancel the calls that nobody needs, keep spare seats, and read moving pages again in place of outvoting them. |
 | [the-slowest-percent](the-slowest-percent.md) | Hints start a payout's count and a text's hearing early. Spare seats and third sites go where the waits are longest. |
 | [drawing-appeals-ahead](drawing-appeals-ahead.md) | An appeal is drawn from a seal that exists already, and its seats read while it is on its way to the log. What is left of the slowest 1%. |
 | [two-false-alarms](two-false-alarms.md) | The wrong answers and the results out of order, under overload, were mistakes of the grader and of the sharded checker. |
@@ -202,4 +210,8 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [accounting](accounting.md) | What became of each fault that a review of 249af7a7 listed: fixed, open, a limit, or not examined. |
 | [set-aside](set-aside.md) | Features and speed work wait in one commit, while only bugs are mended. Which of their fixes came back. |
 | [one-offs](one-offs.md) | A question with no template has a contract to itself, which follows from its args and goes when it ends. Its quotes are sealed. |
+| [adjusters](adjusters.md) | A ruling is one more loss in the ledger. It takes all the time that its claim could have had, so a wrong date cannot have a loss paid twice. |
+| [hurricane tracks](tracks.md) | Validators agree on a storm's track once, and each policy measures from its own place. |
+| [transcripts](transcripts.md) | The log has 16 bytes for the pages behind a payout, and four validators keep the rest. A model's name is sealed once, and not with each vote. |
+| [the stages of a block](stages-of-a-block.md) | A trace at 400 shows what each stage of a block waits for. |
 | [retries](retries.md) | A retry is an ordinary claim under a key that names the old one. The ledger pays it once, and the hall keeps nothing for it. |

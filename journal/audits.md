@@ -43,7 +43,8 @@ A row on the shelf for each dissent would let liars make every node write, so a 
 Tokens could have been trimmed to a ceiling, as an application's bill is. But a validator that inflates its reports then gains up to that ceiling. With the middle rate of the *others*, its own report has no effect.
 The price is that a dearer model earns no more, and that a vote on data earns as much as a fresh reading.
 
-Seats are not split by application. That would take a counter for each application and validator at every seat, and a shared hearing has several payers.
+We first left out the split by application, since it seemed to need a new pass over every seat. But each application's meter already noted who was called for it, and what each had reported. So `bills` costs one more addition for a seat, and one row on the shelf for an application's month.
+It counts seats as they are called, so its sums are higher than the timesheet's, which has only votes and absences.
 
 ## Each peer's release
 

@@ -19,7 +19,7 @@ Imports, currencies and back-tests have [come back](books.md) since. So have [au
 
 ## What waits
 
-- **Features:** retries that are judged as of the first asking, adjusters, hurricane tracks and the archive. So do imports through the API, the desk's pages for books and audits, audits in Python and TypeScript, a zone for exports,
+- **Features:** retries that are judged as of the first asking, adjusters and the archive. So do imports through the API, the desk's pages for books and audits, audits in Python and TypeScript, a zone for exports,
   the sites in a parked question's event, the most that a result could owe, and new names for two metrics.
 - **Speed work,** in the kernel, the steering and the Go client's streams.
 - **ST-68 to ST-73 and U1 to U7** are bugs of those features. This code has none of them.

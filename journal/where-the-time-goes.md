@@ -173,3 +173,11 @@ The p99 in one place is 1.6 to 2.0 times its limit, and in regions three times.
 2. **A validator still uses a whole core,** and the hall is nearly half of that. A question costs 0.8 to 0.9 of what it did under rules 4, and the aim was half: see [the hall's rows](rows.md) and [what is kept](keeping-for-less.md).
 3. **The models are full during the story.** In sim, that adds about 1.1 s to the p99.
 4. **In regions, half of a block is the wait for its proposal,** and the slowest claims then spend 16 s behind earlier claims on their policies.
+
+## A trace of each block
+
+**The questions, written before the runs.** Over half of a block is the wait for its proposal, and the means of the metrics do not say who waits for whom. Two short runs of 80 s record when each validator reached each stage of each block.
+
+1. In one place, does it help to give the hall less priority than the log, or never to wait for responses? The run changes between the three every twelve blocks.
+2. In three regions, what does a block take once proposers do not wait?
+3. How long does a real seat take from its duty to its vote, and how much of that is its fetches and its model?

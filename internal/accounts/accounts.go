@@ -48,7 +48,7 @@ type Host struct {
 	Shelf shelving.Shelf
 	// Parse is [contract.Parse] for the templates of a snapshot, and defaults to it. A host that restores often may remember them.
 	Parse func(source []byte) (*contract.Template, error)
-	// Spread does some jobs, side by side if it can, and returns when all are done. It may be nil.
+	// Spread does some jobs, side by side if it can, and returns when all are done. A job may call it again. It may be nil.
 	Spread func(jobs int, do func(job int))
 }
 
@@ -89,6 +89,9 @@ type state struct {
 
 	Reckonings map[string][]reckoning `cbor:",omitempty"` // each owner's line of dear claims
 	TurnsOwed  time.Duration          `cbor:",omitempty"` // a debt against [takingTurns]
+
+	Models       []Models       `cbor:",omitempty"` // by validator, of those that have named one
+	ModelsDigest *record.Digest `cbor:",omitempty"`
 
 	Unsettled []string                           // applications that have had reports of tokens, or long votes, oldest first
 	Reported  map[record.Validator]record.Tokens // all that each says it has spent

@@ -70,6 +70,8 @@ const (
 	tellChore    chore = 't' // an owner and a contract's id: its parties are to hear that it needs a move
 	askBackChore chore = 'b' // an owner and a question's id: it is to be asked under earlier editions
 	askAllChore  chore = 'a' // a sweep's key: it has questions to ask
+
+	unresolvedChore chore = 'u' // a contract's id and a question's: it is too old to be ruled on
 )
 
 // A shift is one block's work on the agenda.
@@ -100,7 +102,7 @@ type entry struct {
 // queueOf gives one queue to all expiries, and one for each kind to the chores that are no application's.
 func (b *Books) queueOf(what chore, name string) string {
 	app, _, _ := strings.Cut(name, "\x00")
-	if what == expireChore || b.Accounts[app] == nil {
+	if what == expireChore || what == unresolvedChore || b.Accounts[app] == nil {
 		app = ""
 	}
 	return string(what) + app
@@ -236,6 +238,8 @@ func (b *Books) do(s *shift, e entry) {
 		b.askBack(s, e.name)
 	case askAllChore:
 		b.askMore(s, e.name)
+	case unresolvedChore:
+		b.host.Shelf.Delete(unresolvedSection.key(e.name))
 	}
 }
 
@@ -254,7 +258,7 @@ func (s *shift) noteFetch(bytes int) {
 func (b *Books) open(s *shift, c *Contract, ask *Ask) *Refusal {
 	ask.ID, ask.Request = ask.id(), ask.Submission.Request(c.ID).Digest()
 	ask.Contract, ask.Owner = c.ID, c.Owner
-	if _, _, asked := s.questions.Asked(ask.ID, b.Now.Height); asked {
+	if _, _, asked := s.questions.Asked(ask.ID, ask.Request); asked {
 		return nil
 	}
 	v := &visit{questions: s.questions, work: shelfWork}

@@ -98,12 +98,24 @@ func (b *Books) coverAhead(id string) contract.Cover {
 	return d.footing.cover
 }
 
-// compact leaves the collector half as many things to trace in a contract that has just been decoded.
+// compact leaves the collector two things to trace in a contract that has just been decoded, and not five. Nobody else may have seen it yet.
 func (b *Books) compact(d *decoded) {
-	first := &d.History[0]
-	both := slices.Concat(first.Params, first.State)
-	first.Params, first.State = slices.Clip(both[:len(first.Params)]), slices.Clip(both[len(first.Params):])
+	first, packed := &d.History[0], ""
+	if first.terms != nil {
+		packed = first.terms.Packed()
+	}
+	parts := [...][]byte{[]byte(d.ID), []byte(packed), first.Params, first.State}
+	record.Together(parts[:]...)
+	d.ID, first.Params, first.State = record.AsString(parts[0]), parts[2], parts[3]
 	d.footing.cover = append(d.firstPeriod[:0], d.footing.cover...)
+	if terms := first.terms; terms != nil {
+		d.firstTerms, first.terms = terms.HeldIn(record.AsString(parts[1])), &d.firstTerms
+		for i := range d.footing.cover {
+			if period := &d.footing.cover[i]; period.Terms == terms {
+				period.Terms = first.terms
+			}
+		}
+	}
 	for _, names := range []*[]string{&d.Askers, &d.Appellants} {
 		if len(*names) == 0 {
 			continue

@@ -167,6 +167,6 @@ func (b *Books) askOne(s *shift, sweep *Sweep, c *Contract, row []byte) *Refusal
 
 // keyIsTaken reports whether a question's key was used for another.
 func (b *Books) keyIsTaken(s *shift, c *Contract, ask *Ask) bool {
-	earlier, _, asked := s.questions.Asked(ask.id(), b.Now.Height)
-	return asked && earlier != ask.Submission.Request(c.ID).Digest()
+	same, _, asked := s.questions.Asked(ask.id(), ask.Submission.Request(c.ID).Digest())
+	return asked && !same
 }

@@ -230,9 +230,9 @@ type counting struct {
 	lookups int
 }
 
-func (c *counting) Asked(id record.QuestionID, height uint64) (record.Digest, string, bool) {
+func (c *counting) Asked(id record.QuestionID, request record.Digest) (bool, string, bool) {
 	c.lookups++
-	return c.stage.Asked(id, height)
+	return c.stage.Asked(id, request)
 }
 
 // A carrier in debt has its appeals looked at before their signatures, and junk never gets as far as those.

@@ -31,12 +31,14 @@ type edit struct {
 	proposes bool // a move, and does not make it
 	renews   bool // it is the renewal that a row asks for
 	ends     bool // it is a cancellation, which is always possible
+
+	isElsewhere bool // it changes something of the policy's that is stored apart
 }
 
 func (b *Books) newEdit(c *Contract) *edit {
 	return &edit{
 		Contract: c, was: record.Encode(c), now: b.Now.Unix,
-		work: func() *Refusal { return nil }, store: func() { b.store(c) },
+		work: func() *Refusal { return nil }, store: func() { b.noteReaders(c); b.store(c) },
 	}
 }
 
@@ -46,7 +48,7 @@ func (e *edit) finish() (size int, _ *Refusal) {
 		return 0, refused
 	}
 	encoded := record.Encode(e.Contract)
-	if bytes.Equal(encoded, e.was) {
+	if bytes.Equal(encoded, e.was) && !e.isElsewhere {
 		return 0, nil
 	}
 	size = contractBytes(e.ID, encoded)

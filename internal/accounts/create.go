@@ -89,10 +89,12 @@ func (b *Books) considerCreate(v *visit) (Action, *Refusal) {
 	})
 }
 
-// index lets a new contract be found by its topic, and by its holder.
+// index lets a new contract be found by its topic, its owner, its holder and its readers.
 func (b *Books) index(c *Contract, topic string) {
 	b.host.Shelf.Put(append(topicSection.key(topic), c.ID...), onTopic)
+	b.host.Shelf.Put(append(ownerSection.key(c.Owner), c.ID...), present)
 	b.indexHolder(c)
+	b.noteReaders(c)
 }
 
 // newPolicies reads a request's policies, and sets apart those that were made before.
@@ -110,6 +112,11 @@ func (b *Books) newPolicies(v *visit, template *Template) (drafts, made []draft,
 		}
 		if p.Public && !v.key.Scopes.Has(record.ScopeRead) && b.stored(p.ID) == nil {
 			return nil, nil, blindPublisher()
+		}
+		if p.Adjuster != "" && b.stored(p.ID) == nil {
+			if refused := b.checkEnrolled(p.Adjuster); refused != nil {
+				return nil, nil, d.refusal(refused.Code, refused.Field, "%s", refused.Detail)
+			}
 		}
 		earlier, taken := origins[p.ID]
 		if encoded := b.stored(p.ID); encoded != nil {
@@ -165,6 +172,12 @@ func (d *draft) contract(v *visit, template *Template, now int64) (*Contract, *R
 			return nil, d.refusal(Invalid, "holder", notAHolderKey)
 		}
 		c.Holder = key
+	}
+	if d.Adjuster != "" {
+		if refused := c.mayName(d.Adjuster, template); refused != nil {
+			return nil, d.refusal(refused.Code, "adjuster", "%s", refused.Detail)
+		}
+		c.Adjuster = d.Adjuster
 	}
 	label, field, err := record.NewLabel(d.Currency, d.Metadata)
 	if err != nil {

@@ -1,7 +1,6 @@
 package accounts
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -141,19 +140,7 @@ func withEdition(args []byte, edition int) []byte {
 func editionKey(key string, edition int) string { return fmt.Sprintf("%s/edition-%d", key, edition) }
 
 // cutEdition returns args without the [EditionArg], and that as JSON if they have one.
-func cutEdition(args []byte) (rest, edition []byte) {
-	if !bytes.Contains(args, []byte(EditionArg)) {
-		return args, nil
-	}
-	var members contract.Members
-	if json.Unmarshal(args, &members) != nil || members[EditionArg] == nil {
-		return args, nil
-	}
-	edition = members[EditionArg]
-	delete(members, EditionArg)
-	rest, _ = json.Marshal(members) // it has just been decoded
-	return rest, edition
-}
+func cutEdition(args []byte) (rest, edition []byte) { return record.CutArg(args, EditionArg) }
 
 // editionFor returns the edition that a question's args name, or else the newest.
 func (c *Contract) editionFor(args []byte) (record.Edition, *Refusal) {

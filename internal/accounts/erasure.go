@@ -61,7 +61,7 @@ func (b *Books) considerErase(v *visit) (Action, *Refusal) {
 		return Refuse(Forbidden, "application", "%q is no party to the question's contract", v.App)
 	}
 	v.work += shelfWork
-	if _, _, asked := v.questions.Asked(id, v.height); !asked {
+	if _, _, asked := v.questions.Asked(id, record.Digest{}); !asked {
 		return Refuse(NotFound, "id", "no question has it")
 	}
 	if v.account != nil {

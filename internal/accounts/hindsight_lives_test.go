@@ -29,7 +29,7 @@ type life struct {
 // A step happens at an hour. Those of one hour share a block, and a loss begins half an hour before it.
 type step struct {
 	At          int
-	Do          string // loss, claim, all, amend, renew, cancel, move, or cut, which only marks a moment
+	Do          string // loss, claim, all, rule, amend, renew, cancel, move, or cut, which only marks a moment
 	Size        int    // of a loss
 	Storm       int    // the losses of one storm are one incident, and storms are far apart
 	Late        bool   // a loss that is reported only with the next
@@ -40,7 +40,7 @@ type step struct {
 	Loss        int  // the hour of the loss that is claimed
 	Payer       bool // claims it
 	Appealed    bool // its first answer was far too great
-	Shift       int  // by which the payer's own site misdates it
+	Shift       int  // by which the payer's own site, or an adjuster, misdates it
 	Payout      int
 	Threshold   int
 	Limit       int

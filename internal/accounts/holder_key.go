@@ -28,46 +28,36 @@ func (b *Books) planNewHolderKey(v *visit, c *Contract, m *moving) (*edit, *Refu
 	switch {
 	case !ok:
 		return nil, refusal(Invalid, "holder", notAHolderKey)
-	case m.Template != "" || m.Params != nil || m.Earlier != "":
-		return nil, refusal(Invalid, "holder", "a move that gives the holder another key changes nothing else; send two moves")
 	case c.Holder == nil:
 		return nil, refusal(Conflict, "holder", "the policy has no holder, and no party can be added")
 	case v.App != c.Owner:
 	case c.Holder.Equal(key):
 		e.work = func() *Refusal {
-			if e.label == "" || c.proposesKey() { // A filter that is run again leaves proposed terms alone.
+			if e.label == "" || c.proposedMove().Holder != "" { // A filter that is run again leaves proposed terms alone.
 				c.Proposal = nil
 			}
 			return nil
 		}
 		return e, nil
-	case !m.Propose:
-		return nil, needsConsent("it gives the holder another key")
-	default:
-		c.awaitConsent(m) // A key means the same under every edition.
-		e.proposes = true
-		return e, nil
 	}
-	if refused := c.takeConsent(v.App, m); refused != nil {
-		return nil, refused
-	}
-	if len(c.Proposal.Waiting) == 0 {
-		c.Holder, c.Proposal = key, nil
+	isAgreed, refused := e.agree(v.App, m, "it gives the holder another key")
+	if isAgreed {
+		c.Holder = key
 		e.store = func() {
 			b.host.Shelf.Delete(oldRow)
 			b.indexHolder(c)
 			b.store(c)
 		}
 	}
-	return e, nil
+	return e, refused
 }
 
-func (c *Contract) proposesKey() bool {
-	var proposed record.MoveBody
+// proposedMove returns the one that waits for consent. It is zero if none does.
+func (c *Contract) proposedMove() (proposed record.MoveBody) {
 	if c.Proposal != nil {
 		_ = json.Unmarshal(c.Proposal.Move, &proposed) // The books have spelled it.
 	}
-	return proposed.Holder != ""
+	return proposed
 }
 
 func (b *Books) indexHolder(c *Contract) {

@@ -48,7 +48,7 @@ func (b *Books) LookBackOnAppeal(ask Ask, number int, app string, links []string
 func (b *Books) planLookBack(ask *Ask, keySuffix string, began int64, after time.Duration) {
 	if ask.Edition.Moves == 0 {
 		return
-	} else if _, named := cutEdition(ask.Args); named != nil {
+	} else if _, named := cutEdition(ask.Args); named != nil || record.IsRuling(ask.Args) {
 		return
 	}
 	c := b.Peek(ask.Contract)

@@ -75,10 +75,15 @@ func (b *Books) considerMove(v *visit) (Action, *Refusal) {
 func (b *Books) planMove(v *visit, c *Contract, body []byte) (*edit, *Refusal) {
 	v.work += policyWork + 4*shelfWork + time.Duration(contract.Weight(body))*byteWork
 	m, refused := b.readMove(c, body)
-	if refused != nil {
+	switch {
+	case refused != nil:
 		return nil, refused
-	} else if m.Holder != "" {
+	case m.Holder != "":
 		return b.planNewHolderKey(v, c, m)
+	case m.Adjuster != nil:
+		return b.planAdjuster(v, c, m)
+	case m.Loss != nil:
+		return b.planLossDate(v, c, m)
 	}
 	e := b.newEdit(c)
 	consents := v.App != c.Owner
@@ -123,8 +128,8 @@ func (b *Books) readMove(c *Contract, body []byte) (*moving, *Refusal) {
 	m := &moving{from: b.Template(c.Template)}
 	if err := strictjson.Unmarshal(body, &m.MoveBody); err != nil {
 		return nil, refusal(Invalid, "body", "send a JSON object with a template, params or both: %v", err)
-	} else if m.Holder != "" {
-		return m, nil
+	} else if standsAlone(&m.MoveBody) {
+		return m, checkAlone(&m.MoveBody)
 	}
 	m.to, m.Earlier = b.Published(cmp.Or(m.Template, c.Template)), cmp.Or(m.Earlier, record.Offer)
 	switch {
@@ -157,8 +162,8 @@ func (s *Settings) waitsLonger(t, than *contract.Template) bool {
 
 // proposal spells a move in one way, however its JSON was ordered.
 func (m *moving) proposal() []byte {
-	body := record.MoveBody{Holder: m.Holder}
-	if m.Holder == "" {
+	body := record.MoveBody{Holder: m.Holder, Adjuster: m.Adjuster, Loss: m.Loss}
+	if !standsAlone(&body) {
 		body = record.MoveBody{Template: m.to.Name, Params: sortedJSON(m.Params), Earlier: m.Earlier}
 	}
 	spelled, _ := json.Marshal(body) // it has just been decoded
@@ -425,5 +430,6 @@ func (b *Books) storeMoved(before, c *Contract, left, joined string) {
 		c.Watch.Class = c.asNewest().class()
 		b.enter(c.asNewest(), &member{Every: m.Every})
 	}
+	b.noteReaders(c)
 	b.storeRevised(c)
 }

@@ -94,6 +94,7 @@ func (b *Books) considerOneOff(v *visit) (Action, *Refusal) {
 		}
 		return func() {
 			ask.Size += template.parsed.Size() // It may be the only one to keep that in memory.
+			b.noteReaders(c)
 			b.store(c)
 			open()
 		}, nil

@@ -122,7 +122,7 @@ func (b *Books) tellNeedsMove(s *shift, name string) {
 	if edition.Moves < len(c.Moves) {
 		news.Args = withEdition(news.Args, edition.Moves+1)
 	}
-	if _, _, told := s.questions.Asked(record.QuestionFor(Watcher, news.Key), b.Now.Height); told { // after an earlier upgrade
+	if _, _, told := s.questions.Asked(record.QuestionFor(Watcher, news.Key), record.Digest{}); told { // after an earlier upgrade
 		news.Key = fmt.Sprintf("%s/rules-%d/needs_move", id, record.Rules)
 	}
 	if refusal := b.open(s, c, &Ask{Submission: news, IsNotice: true}); refusal != nil && refusal.Code != Invalid {

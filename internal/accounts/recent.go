@@ -32,7 +32,8 @@ type decoded struct {
 	asked    uint64 // questions, since it joined the queue
 	Contract
 	first       [1]Revision        // room for the usual history,
-	firstPeriod [1]contract.Period // and for its cover when it was read ahead. Cases share that, so it is set only once.
+	firstPeriod [1]contract.Period // and for its cover
+	firstTerms  contract.Terms     // and terms, when it was read ahead. Cases share those, so they are set only once.
 }
 
 // A tally is what a snapshot has of a recent contract.
@@ -129,17 +130,31 @@ func (b *Books) forgetIdle(most int) {
 }
 
 // Rest lets a contract follow its questions to the shelf, unless it is busy. Nobody may have borrowed it.
+// The rest of the block looks at it several times more, and has a copy for that.
 func (b *Books) Rest(contract string) {
-	if d := b.recent.find(contract); d != nil && d.asked <= 1 {
-		b.forget(d)
+	d := b.recent.find(contract)
+	if d == nil || d.asked > 1 {
+		return
+	}
+	isDecoded := d.bytes > 0
+	if bytes := b.forget(d); isDecoded && bytes <= maxRecentBytes {
+		if b.recent.fetched == nil {
+			b.recent.fetched = map[string]*decoded{}
+		}
+		b.recent.fetched[d.ID] = newDecoded(&d.Contract, bytes) // The queue may still refer to the old one.
 	}
 }
 
-func (b *Books) forget(d *decoded) {
+// forget returns the size of the contract on the shelf, if it was decoded.
+func (b *Books) forget(d *decoded) (bytes int) {
+	bytes = d.bytes
 	if d.counted {
-		b.put(contractKey(d.ID), b.Peek(d.ID))
+		encoded := record.Encode(b.Peek(d.ID))
+		b.host.Shelf.Put(contractKey(d.ID), encoded)
+		bytes = len(encoded)
 	}
 	b.recent.remove(d)
+	return bytes
 }
 
 // count adds to a contract's counters, and returns it as borrowed.

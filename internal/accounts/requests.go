@@ -14,7 +14,6 @@ import (
 type visit struct {
 	*record.Request
 	readRequest
-	height    uint64 // of the block that it is in, or would be
 	questions Questions
 
 	account *account // nil for a holder
@@ -37,7 +36,7 @@ type visit struct {
 }
 
 func (b *Books) newProbe(r *record.Request, questions Questions) *visit {
-	return &visit{Request: r, readRequest: read(r), height: b.Now.Height + 1, questions: questions, probing: true}
+	return &visit{Request: r, readRequest: read(r), questions: questions, probing: true}
 }
 
 // costly does the part of a request that parses or evaluates what the sender
@@ -63,6 +62,9 @@ func (b *Books) Take(batch record.Verified, questions Questions) []Reply {
 	if !b.isMember(batch.From) {
 		return nil
 	}
+	if batch.Hello {
+		b.noteModel(batch.Batch)
+	}
 	b.readMeters(batch.Batch)
 	if len(batch.Requests) == 0 {
 		return nil
@@ -75,7 +77,7 @@ func (b *Books) Take(batch record.Verified, questions Questions) []Reply {
 	v := &b.visit
 	for i := range batch.Requests {
 		r := &batch.Requests[i]
-		*v = visit{Request: r, readRequest: known.requests[i], height: b.Now.Height, questions: questions}
+		*v = visit{Request: r, readRequest: known.requests[i], questions: questions}
 		apply, refusal := b.hear(batch.From, v)
 		if apply != nil {
 			apply()

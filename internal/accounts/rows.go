@@ -101,6 +101,8 @@ func (c *Contract) differsForGood(row *record.Policy, template string) *Refusal 
 		return refusal(Conflict, "appellants", never)
 	case row.Holder != "" && row.Holder != hex.EncodeToString(c.Holder):
 		return refusal(Conflict, "holder", "the policy has another holder or none; a holder's key changes only by a move")
+	case row.Adjuster != "" && row.Adjuster != c.Adjuster:
+		return refusal(Conflict, "adjuster", "the policy has another adjuster or none; that changes only by a move")
 	case row.Public != c.Public:
 		return refusal(Conflict, "public", "it differs from the policy's; say in the row whether the policy is public, or amend the policy first")
 	case row.Watch != nil && (c.Watch == nil || !isDuration(row.Watch.Every, c.Watch.Every)):

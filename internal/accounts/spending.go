@@ -44,6 +44,9 @@ func (b *Books) today() spending.Day { return spending.DayOf(b.Now.Unix) }
 func (b *Books) meterOf(a *account) *spending.Meter {
 	if b.today() > a.Meter.Day {
 		a.Meter.Settle(b.isMember, b.liars())
+		if end := a.Meter.Day.MonthEnd(); end <= b.Now.Unix && len(a.Meter.Readings) > 0 {
+			b.put(sharesKey(a.Name, end), a.Meter.Shares(b.isMember, b.liars()))
+		}
 		a.Meter.Turn(b.today())
 	}
 	return &a.Meter

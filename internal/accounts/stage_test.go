@@ -105,11 +105,11 @@ func bareStage(t testing.TB) *stage {
 
 func (*stage) Stands(record.QuestionID) (owner string, accepted bool) { return "", false }
 
-func (s *stage) Asked(id record.QuestionID, _ uint64) (record.Digest, string, bool) {
+func (s *stage) Asked(id record.QuestionID, request record.Digest) (bool, string, bool) {
 	if ask := s.asked[id]; ask != nil {
-		return ask.Request, ask.Contract, true
+		return ask.Request == request, ask.Contract, true
 	}
-	return record.Digest{}, "", false
+	return false, "", false
 }
 
 func (s *stage) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refusal) {
@@ -118,6 +118,8 @@ func (s *stage) ConsiderAsk(ask *accounts.Ask) (accounts.Action, *accounts.Refus
 		s.asked[ask.ID], s.opened = ask, append(s.opened, ask)
 	}, nil
 }
+
+func (s *stage) RefutesRuling(*accounts.Ask) bool { return false }
 
 func (s *stage) ConsiderAppeal(a *accounts.Appeal) (accounts.Action, *accounts.Refusal) {
 	return func() { s.appeals = append(s.appeals, a) }, nil

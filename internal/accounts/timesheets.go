@@ -28,3 +28,17 @@ func (b *Books) TimesheetUntil(monthEnd int64, agreed func() []uint64) *spending
 	}
 	return shelving.Decode[spending.Timesheet](b.host.Shelf.Get(timesheetKey(monthEnd)))
 }
+
+func sharesKey(app string, monthEnd int64) []byte {
+	return appendTime(sharesSection.key(app), monthEnd)
+}
+
+// Shares returns each validator's share of what an application cost, in the month that ends at a time.
+func (b *Books) Shares(app string, monthEnd int64) []spending.Share {
+	if a := b.Accounts[app]; a != nil && a.Meter.Day.MonthEnd() == monthEnd {
+		return a.Meter.Shares(b.isMember, b.liars())
+	} else if shelved := shelving.Decode[[]spending.Share](b.host.Shelf.Get(sharesKey(app, monthEnd))); shelved != nil {
+		return *shelved
+	}
+	return nil
+}

@@ -1,8 +1,11 @@
 package accounts_test
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/tallyhall/tallyhall/internal/spending"
 )
 
 func TestAMonthsTimesheetIsKeptOnceItHasEnded(t *testing.T) {
@@ -27,5 +30,32 @@ func TestAMonthsTimesheetIsKeptOnceItHasEnded(t *testing.T) {
 	}
 	if sheet := s.books.TimesheetUntil(dawn.AddDate(0, 3, 0).UnixMilli(), agreed); sheet != nil {
 		t.Errorf("a month with no block is %+v", sheet)
+	}
+}
+
+func TestAnApplicationsMonthIsKeptByValidator(t *testing.T) {
+	s := newStage(t)
+	s.report("insurer", 1000, 0, 1, 2, 3)
+	s.report("insurer", 1e9, 1)
+	first, second := dawn.AddDate(0, 1, 0).UnixMilli(), dawn.AddDate(0, 2, 0).UnixMilli()
+	open, bill := s.books.Shares("insurer", first), s.books.Spending("insurer").Month
+	var billed uint64
+	for _, share := range open {
+		billed += share.Billed.Input
+	}
+	if liar := open[1]; open[0].Seats != 1 || liar.Seats != 2 || liar.Reported.Input != 1e9 || liar.Billed.Input > 1e6 || billed != bill.Input {
+		t.Errorf("a bill of %v has the shares %+v", bill, open)
+	}
+
+	s.pass(31 * 24 * time.Hour)
+	s.report("insurer", 1500, 2)
+	if closed := s.books.Shares("insurer", first); !slices.Equal(closed, open) {
+		t.Errorf("the month has become %+v", closed)
+	}
+	if next := s.books.Shares("insurer", second); next[1] != (spending.Share{}) || next[2].Seats != 1 || next[2].Billed.Input != 500 {
+		t.Errorf("the next month is %+v", next)
+	}
+	if other := s.books.Shares("nobody", first); other != nil {
+		t.Errorf("an unknown application has %+v", other)
 	}
 }

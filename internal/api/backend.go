@@ -11,6 +11,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/sums"
 )
 
 // A Backend is the validator behind the API. Its methods are called from many
@@ -87,6 +88,21 @@ type Backend interface {
 	// With an owner, it visits only those on that owner's contracts.
 	Before(owner string, seq uint64, visit func(seq uint64, r *record.Result) bool) error
 
+	// Among is like Before, but visits the results with some rising seqs. It passes over a seq that none has.
+	Among(seqs []uint64, visit func(seq uint64, r *record.Result) bool) error
+
+	// Sums returns the index of the results by class. It may not know of the newest.
+	Sums() *sums.View
+
+	// SeqsOfApp returns those of the first so many results on an application's contracts, and of what it asked. A few others may be among them.
+	SeqsOfApp(app string, most int) ([]uint64, error)
+
+	// SeqsOnContract returns those of the first so many of a contract's results.
+	SeqsOnContract(contract string, most int) ([]uint64, error)
+
+	// EndedBy returns a seq that no result of this height or an earlier one is above, and that every later one is. The hall must have reached the height.
+	EndedBy(height uint64) (uint64, error)
+
 	// OnContract is like Before, but visits one contract's results in the order
 	// of their [record.Result.Rank], from above the given one, or downward from below it.
 	OnContract(contract string, rank uint64, downward bool, visit func(rank uint64, r *record.Result) bool) error
@@ -126,18 +142,19 @@ var ErrNoProof = errors.New("no proof can be made for now")
 
 // An Ended is a question as the archive keeps it.
 type Ended struct {
-	Seq     uint64      // as in [record.Statement]; only History must set it
+	Seq     uint64      // as in [record.Statement]
 	Encoded []byte      // of the [certificate.Question]; nil once this node no longer keeps it
 	Proof   *seal.Proof // of its result; nil until that is sealed
 }
 
 // Health is how a node is doing.
 type Health struct {
-	CaughtUp   bool
-	Unheard    bool          // the log has long taken nothing that this node sends
-	Overloaded bool          // new questions should be refused
-	Hogs       []string      // if set, only those of these applications
-	Backlog    time.Duration // how long new work would queue
-	Ended      uint64        // the Seq of the last result
-	Forgone    uint64        // up to this height, over two thirds of the validators lack the notices that this one does
+	CaughtUp     bool
+	LacksHistory bool          // it votes, but has yet to fetch some old results
+	Unheard      bool          // the log has long taken nothing that this node sends
+	Overloaded   bool          // new questions should be refused
+	Hogs         []string      // if set, only those of these applications
+	Backlog      time.Duration // how long new work would queue
+	Ended        uint64        // the Seq of the last result
+	Forgone      uint64        // up to this height, over two thirds of the validators lack the notices that this one does
 }

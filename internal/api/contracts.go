@@ -85,6 +85,9 @@ func (s *server) showTemplate(name string) (*client.Template, error) {
 	for _, arg := range t.Parsed().Args() {
 		shown.Args = append(shown.Args, client.Arg(arg))
 	}
+	for _, field := range t.Parsed().AnswerForm() {
+		shown.Answer = append(shown.Answer, client.Arg(field))
+	}
 	shown.Reach, shown.Capacity = s.reach(shown.Risk, t.Parsed().TwoThirds), s.capacity()
 	if reach := shown.Reach; reach.FalsePayout > shown.Risk || reach.Undetermined > promisedUndetermined {
 		const tooSmall = "a network of %d validators is too small for all that is promised: if a third lie, a false payout passes with a " +
@@ -165,7 +168,7 @@ func showContract(h *hall.Hall, c *accounts.Contract) *client.Contract {
 	current, _ := c.RevisionFrom(h.Books().Template(c.Template), h.Books().Now.Unix)
 	shown := &client.Contract{
 		ID: c.ID, Template: c.Template, Owner: c.Owner, Params: c.Params(current), State: h.Books().ShownState(c, current),
-		Askers: c.Askers, Appellants: c.Appellants, Positions: c.Positions, Docket: []string{},
+		Askers: c.Askers, Appellants: c.Appellants, Adjuster: c.Adjuster, Positions: c.Positions, Docket: []string{},
 	}
 	if left, limited := h.Books().CoverLeft(c, current); limited {
 		shown.CoverLeft = &left
@@ -198,7 +201,7 @@ func (s *server) contracts(ctx context.Context, in *contractsInput) (*client.Con
 	}
 	page := &client.ContractList{Contracts: []client.Contract{}}
 	size, owner, contains := 0, who.focus(in.Owner, ""), containing(in.Contains)
-	err = s.eachContract(ctx, who, max(in.Cursor, in.Prefix), func(h *hall.Hall, id string, read func() *accounts.Contract) bool {
+	err = s.eachContract(ctx, who.contractsOf(owner), max(in.Cursor, in.Prefix), func(h *hall.Hall, id string, read func() *accounts.Contract) bool {
 		if !strings.HasPrefix(id, in.Prefix) {
 			return false
 		} else if !contains(id) {

@@ -56,7 +56,7 @@ var statuses = map[int]string{
 	http.StatusPaymentRequired:       "`cap_reached`: this application has spent what its own cap allows. Raise the cap, or wait for `Retry-After`.",
 	http.StatusForbidden:             "`forbidden`: this application may not. `insufficient_scope`: it may, but not with this key or token.",
 	http.StatusNotFound:              "`not_found`: it does not exist. A question was never acknowledged.",
-	http.StatusConflict:              "`conflict`: the name is taken by something different, or your webhooks have changed since that `serial`. `idempotency_key_reused`: the key was used with another body. `text_erased`: this request was taken under the key, but its words have been erased and cannot be compared. `not_appealable`: it is too early or too late, or this side has no appeal left. `answer_changed`: the answer that an appeal names has been overturned. `not_ended`: the question is still open.",
+	http.StatusConflict:              "`conflict`: the name is taken by something different, the claim cannot be retried or ruled on, or your webhooks have changed since that `serial`. `idempotency_key_reused`: the key was used with another body. `text_erased`: this request was taken under the key, but its words have been erased and cannot be compared. `not_appealable`: it is too early or too late, or this side has no appeal left. `answer_changed`: the answer that an appeal names has been overturned. `not_ended`: the question is still open.",
 	http.StatusGone:                  "`record_expired`: this node no longer keeps the votes. The result and its proof are kept for good.",
 	http.StatusRequestEntityTooLarge: "`too_large`: send less.",
 	http.StatusUnprocessableEntity:   "`invalid`: a field is malformed, or does not suit the template. `unknown_parameter`: the query has one that this operation does not take.",
@@ -147,7 +147,7 @@ func listErrors(doc *huma.OpenAPI, op *huma.Operation) {
 		http.StatusBadRequest: op.RequestBody != nil, http.StatusRequestEntityTooLarge: op.RequestBody != nil,
 		http.StatusUnauthorized: credentials, http.StatusForbidden: credentials,
 		http.StatusNotFound: write || strings.Contains(op.Path, "{"), http.StatusGone: votes,
-		http.StatusConflict: write || op.OperationID == "export", http.StatusTooManyRequests: write && credentials,
+		http.StatusConflict: write || op.OperationID == "export" || op.OperationID == "plan-retry", http.StatusTooManyRequests: write && credentials,
 		http.StatusPaymentRequired:     op.OperationID == "ask" || op.OperationID == "start-sweep",
 		http.StatusUnprocessableEntity: true, http.StatusServiceUnavailable: true,
 	}

@@ -8,12 +8,14 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/sums"
 )
 
 // A Filter picks questions for a list, among those that the reader may see.
 type Filter struct {
 	Template string `query:"template" maxLength:"128" doc:"Only those on contracts made from this."`
-	Owner    string `query:"owner" maxLength:"128" doc:"Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. Naming an application makes a list of ended questions quick, however many others the network has."`
+	Owner    string `query:"owner" maxLength:"128" doc:"Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked."`
 	App      string `query:"app" maxLength:"128" doc:"Only those that this application or holder asked."`
 	Key      string `query:"key" maxLength:"300" doc:"Only those asked under this idempotency key, by anyone."`
 	Status   string `query:"status" enum:"open,pending,accepted,ended,final,undetermined" doc:"open is pending or accepted; ended is final or undetermined."`
@@ -23,11 +25,12 @@ type Filter struct {
 	ExceptOwners string `query:"except_owners" maxLength:"2048" doc:"None on these applications' contracts. Part the names with commas."`
 	ExceptApp    string `query:"except_app" maxLength:"128" doc:"None that this application or holder asked."`
 
-	Named    bool `query:"named" doc:"Without an owner or a contract: also those on any contract that names you, as its holder, an asker or an appellant. Anyone can make one that does."`
+	Named    bool `query:"named" doc:"Without an owner or a contract: also those on any contract that names you, as its holder, an asker, an appellant or its adjuster. Anyone can make one that does."`
 	Disputed bool `query:"disputed" doc:"Only those in dispute now."`
 	Parked   bool `query:"parked" doc:"Only those that wait for pages, models or votes."`
 	Paid     bool `query:"paid" doc:"Only those that have paid something."`
-	ToRetry  bool `query:"to_retry" doc:"Only the unresolved claims that neither you nor their asker has asked again under the key ID/retry."`
+	ToRetry  bool `query:"to_retry" doc:"Only the unresolved claims that neither you nor their asker has asked again under the key ID/retry, and that have had no ruling."`
+	ToRule   bool `query:"to_rule" doc:"Only the unresolved claims that await the ruling of their policy's adjuster. It implies named."`
 
 	AskedAfter       time.Time `query:"asked_after" doc:"Only those asked at or after this time, in RFC 3339."`
 	AskedBefore      time.Time `query:"asked_before" doc:"Only those asked before this time."`
@@ -38,7 +41,7 @@ type Filter struct {
 }
 
 func (f *Filter) wantsOpen() bool {
-	return !f.Paid && !f.ToRetry && f.Cause == "" && f.EndedAfter.IsZero() && f.EndedBefore.IsZero() && f.Status != "ended" && !client.Status(f.Status).Ended()
+	return !f.Paid && !f.ToRetry && !f.ToRule && f.Cause == "" && f.EndedAfter.IsZero() && f.EndedBefore.IsZero() && f.Status != "ended" && !client.Status(f.Status).Ended()
 }
 
 func (f *Filter) wantsEnded() bool {
@@ -46,13 +49,26 @@ func (f *Filter) wantsEnded() bool {
 }
 
 func (f *Filter) passes(q *client.Question) bool {
-	status := matches(f.Status, string(q.Status)) || f.Status == "ended" && q.Status.Ended() || f.Status == "open" && !q.Status.Ended()
-	names := matches(contract.CanonicalRef(f.Template), q.Template) && matches(f.Owner, q.Owner) && matches(f.App, q.App) && matches(f.Key, q.Key)
-	outcome := (f.Outcome == "" || client.Outcome(f.Outcome).Picks(q)) && matches(f.Cause, q.Cause)
-	flags := (!f.Disputed || q.Disputed) && (!f.Parked || q.Parked != nil) && (!f.Paid || q.Paid > 0)
 	times := within(q.AskedAt, f.AskedAfter, f.AskedBefore) && within(q.EndedAt, f.EndedAfter, f.EndedBefore) &&
 		within(q.AppealableUntil, time.Time{}, f.AppealableBefore) && f.windowEnds(q.Windows)
-	return status && outcome && names && flags && times && !f.leavesOut(q.Owner, q.App)
+	return times && matches(f.Key, q.Key) && f.picks(classOf(q)) != sums.None
+}
+
+// picks applies all of the filter that a class can be held to.
+func (f *Filter) picks(c class) sums.Match {
+	status := matches(f.Status, string(c.status)) || f.Status == "ended" && c.status.Ended() || f.Status == "open" && !c.status.Ended()
+	names := matches(contract.CanonicalRef(f.Template), c.template) && matches(f.Owner, c.owner) && !f.leavesOut(c.owner, c.asker)
+	outcome := matches(f.Outcome, string(c.outcome)) || client.Outcome(f.Outcome) == client.OutcomeInconclusive && c.inconclusive
+	flags := (!f.Disputed || c.disputed) && (!f.Parked || c.parked) && (!f.Paid || c.paid) && (!f.ToRetry && !f.ToRule || c.outcome == client.OutcomeUnresolved)
+	switch {
+	case !status || !names || !outcome || !flags || !matches(f.Cause, c.cause):
+		return sums.None
+	case c.asker == sums.Holders && (record.IsHolder(f.App) || f.App == "" && record.IsHolder(f.ExceptApp)):
+		return sums.Some
+	case !matches(f.App, c.asker):
+		return sums.None
+	}
+	return sums.All
 }
 
 func (f *Filter) leavesOut(owner, asker string) bool {
@@ -84,4 +100,13 @@ func within(at, from, until time.Time) bool {
 		return from.IsZero() && until.IsZero()
 	}
 	return !at.Before(from) && (until.IsZero() || at.Before(until))
+}
+
+// spanWithin is [within] for some times, given the first and the last of them.
+func spanWithin(s sums.Span, from, until time.Time) sums.Match {
+	first, last := time.UnixMilli(s.First), time.UnixMilli(s.Last)
+	if within(first, from, until) && within(last, from, until) {
+		return sums.All
+	}
+	return someIf(!last.Before(from) && (until.IsZero() || first.Before(until)))
 }

@@ -14,7 +14,7 @@ var limitedRoutes = []string{
 	"GET /v1/account", "GET /v1/overview", "GET /v1/search", "GET /v1/dissents",
 	"GET /v1/contracts", "GET /v1/contracts/{id}", "GET /v1/contracts/{id}/history", "GET /v1/contracts/{id}/questions",
 	"GET /v1/questions", "GET /v1/questions/totals", "GET /v1/questions/{id}", "GET /v1/questions/{id}/record", "GET /v1/questions/{id}/export",
-	"GET /v1/contracts/{id}/rights", "GET /v1/events", "GET /v1/events/page", "GET /v1/history",
+	"GET /v1/questions/{id}/adjustment", "GET /v1/contracts/{id}/rights", "GET /v1/events", "GET /v1/events/page", "GET /v1/history",
 }
 
 // admitsLimited reports whether a key with a limit may make the request. A keeper that is asked by a peer has no visit.

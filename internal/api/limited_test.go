@@ -64,6 +64,7 @@ func testEveryRouteHeedsATokensLimit(t *testing.T) {
 		"get-account": `"prefix":"re-"`, "get-overview": ceded, "search": ceded, "list-dissents": ceded, "list-history": ceded, "list-events": ceded,
 		"list-contracts": ceded, "get-contract": ceded, "get-policy-history": "revisions", "list-claims": ceded,
 		"list-questions": ceded, "total-questions": `"count":2,`, "get-question": ceded, "get-record": ceded, "export": ceded, "get-rights": `"may_ask":false`,
+		"get-adjustment": "awaits_ruling",
 	}
 	queries := map[string][]string{
 		"search":          {"?q=e", "?q=secret", "?q=secret-prefix-final", "?q=" + n.claims["secret-prefix"][1]},

@@ -21,9 +21,13 @@ const (
 	maxScanned = 20_000 // questions on disk, open or ended, that one page may pass over
 	horizonID  = "~"    // in a place, after every id
 
+	// A page also ends once it has passed over leastScanned questions, and has taken pageTime.
+	leastScanned, pageTime = 500, 200 * time.Millisecond
+
 	// openRank is above every position, and below the ranks that ended
 	// questions get from their sequence numbers.
-	openRank = 1 << 62
+	openRank  = 1 << 62
+	endedRank = 1 << 63
 )
 
 // Paging is the part of a query that every list has.
@@ -45,39 +49,42 @@ func pageOf[T any](all []T, p Paging, name func(T) string) (page []T, next strin
 // merged by rank.
 type listing struct {
 	Filter
+	reach
 	who      *reader
 	contract string // "" for all
 	rank     func(open *certificate.Question) uint64
-	ended    func(after uint64, visit func(rank uint64, r *record.Result) bool) error
+	ended    func(after uint64, visit func(rank uint64, r *record.Result) bool) error // nil to leave those out
 }
 
 // newestFirst lists the open questions and then the ended, each newest first.
 func (s *server) newestFirst(ctx context.Context, f Filter, contract string) (*listing, error) {
 	who, err := s.reader(ctx)
-	if err == nil {
-		who.named = f.Named
-		f.Owner, err = who.focus(f.Owner, contract), s.sync(ctx) // A cursor may come from a node that is further on.
+	if err != nil {
+		return nil, err
+	} else if err := s.sync(ctx); err != nil { // A cursor may come from a node that is further on.
+		return nil, err
 	}
+	return s.newestFor(ctx, who, f, contract)
+}
+
+// newestFor is [server.newestFirst] for a caller that has synced. It takes the reader over.
+func (s *server) newestFor(ctx context.Context, who *reader, f Filter, contract string) (*listing, error) {
+	who.named = f.Named || f.ToRule
+	f.Owner = who.focus(f.Owner, contract)
 	l := &listing{Filter: f, who: who, contract: contract}
 	l.rank = func(q *certificate.Question) uint64 { return openRank - q.Asked.Height }
 	l.ended = func(after uint64, visit func(uint64, *record.Result) bool) error {
 		if contract != "" {
-			return s.newestOn(contract, after, visit)
+			return s.newestOn(l, after, visit)
 		}
-		from, err := s.firstEndedFrom(f.EndedBefore)
-		if err != nil {
-			return err
-		}
-		return s.backend.Before(f.Owner, min(from, math.MaxUint64-after), func(seq uint64, r *record.Result) bool {
-			return !f.tooOld(time.UnixMilli(r.EndedAt)) && visit(math.MaxUint64-seq, r)
-		})
+		return s.walkEnded(&endedWalk{listing: l, before: math.MaxUint64 - after, visit: func(seq uint64, r *record.Result) bool { return visit(math.MaxUint64-seq, r) }})
 	}
-	return l, err
+	return l, s.scan(ctx, l.findReach)
 }
 
 // newestOn visits one contract's results by its own index: those that never had
 // a position, and then the others from the last position down.
-func (s *server) newestOn(contract string, after uint64, visit func(uint64, *record.Result) bool) error {
+func (s *server) newestOn(l *listing, after uint64, visit func(uint64, *record.Result) bool) error {
 	// A contract's ranks are a position, or else 1<<63 and a seq. Halving the
 	// gap between the two keeps their order, and leaves room for open questions.
 	const gap = 1 << 62
@@ -85,7 +92,7 @@ func (s *server) newestOn(contract string, after uint64, visit func(uint64, *rec
 	if below > gap {
 		below += gap
 	}
-	return s.backend.OnContract(contract, below, true, func(rank uint64, r *record.Result) bool {
+	return s.onContract(l, below, true, func(rank uint64, r *record.Result) bool {
 		if rank > gap {
 			rank -= gap
 		}
@@ -93,11 +100,8 @@ func (s *server) newestOn(contract string, after uint64, visit func(uint64, *rec
 	})
 }
 
-// settledRank returns the rank in [server.newestFirst] from which on there are only questions that have already ended.
+// settledRank returns the rank in [server.newestFirst] from which on a contract has only questions that have already ended.
 func (s *server) settledRank(contract string) uint64 {
-	if contract == "" {
-		return math.MaxUint64 - s.backend.Health().Ended
-	}
 	var ended uint64 // the last position, as they end in order
 	s.backend.Read(func(h *hall.Hall) {
 		if c := h.Books().Contract(contract); c != nil {
@@ -146,7 +150,10 @@ func (s *server) byPosition(ctx context.Context, f Filter, contract string) (*li
 	l := &listing{Filter: f, who: who, contract: contract}
 	l.rank = func(q *certificate.Question) uint64 { return cmp.Or(q.Position, openRank+q.Asked.Height) }
 	l.ended = func(after uint64, visit func(uint64, *record.Result) bool) error {
-		return s.backend.OnContract(contract, after, false, visit)
+		return s.onContract(l, after, false, visit)
+	}
+	if err == nil {
+		err = s.scan(ctx, l.findReach)
 	}
 	return l, err
 }
@@ -231,32 +238,52 @@ func (s *server) page(ctx context.Context, l *listing, cursor string, limit, max
 // addEnded adds the first n ended questions that follow a place. One that was found open too
 // is left as it was found, so that a result has only one place in a list. Nothing is known of what lies past the horizon.
 func (l *listing) addEnded(found []*listed, after place, n int) (_ []*listed, horizon *place, _ error) {
-	if !l.wantsEnded() {
+	if !l.wantsEnded() || l.ended == nil {
 		return found, nil, nil
 	}
 	wasOpen := map[string]bool{}
 	for _, q := range found {
 		wasOpen[q.ID] = true
 	}
-	scanned := 0
+	effort := newEffort()
 	var unread error
 	err := l.ended(after.rank, func(rank uint64, r *record.Result) bool {
 		q := client.Sealed(r)
-		isPicked := !wasOpen[q.ID] && l.passes(&q) && l.who.sees(&q)
-		if isPicked && l.ToRetry {
-			isPicked, unread = l.who.isToRetry(&q)
-		}
-		if isPicked {
+		var isPicked bool
+		isPicked, unread = l.picksEnded(&q)
+		if isPicked && !wasOpen[q.ID] {
 			found, n = append(found, &listed{place{rank, q.ID}, q}), n-1
+			return n > 0 && unread == nil
 		}
-		scanned++
-		if scanned == maxScanned {
+		effort.passed++
+		if effort.isSpent() {
 			horizon = &place{rank, q.ID}
 		}
-		return n > 0 && horizon == nil && unread == nil
+		return horizon == nil && unread == nil
 	})
 	if err = cmp.Or(err, unread); err != nil {
 		return nil, nil, unsure(err)
 	}
 	return found, horizon, nil
+}
+
+func (l *listing) picksEnded(q *client.Question) (bool, error) {
+	if !l.passes(q) || !l.who.sees(q) || l.ToRule && !l.who.isToRule(q) {
+		return false, nil
+	} else if l.ToRetry {
+		return l.who.isToRetry(q)
+	}
+	return true, nil
+}
+
+// An effort is what a page has spent on questions that it did not want.
+type effort struct {
+	passed int
+	until  time.Time
+}
+
+func newEffort() effort { return effort{until: time.Now().Add(pageTime)} }
+
+func (e *effort) isSpent() bool {
+	return e.passed >= maxScanned || e.passed >= leastScanned && time.Now().After(e.until)
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/virtual"
-	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/sums"
 )
 
 // A busyNode is an honest node whose log goes on while it answers.
@@ -38,11 +38,11 @@ func (b *busyNode) Read(read func(*hall.Hall)) {
 	}
 }
 
-func (b *busyNode) Before(owner string, seq uint64, visit func(uint64, *record.Result) bool) error {
+func (b *busyNode) Sums() *sums.View {
 	if b.beforeArchive != nil {
 		b.beforeArchive()
 	}
-	return b.node.Before(owner, seq, visit)
+	return b.node.Sums()
 }
 
 func TestTotalsCountAPayoutOnce(t *testing.T) {

@@ -94,7 +94,7 @@ func (s *server) checkChange(ctx context.Context, in *checkChangeInput) (*client
 // planPage plans the change for the policies from a cursor on, and returns the first that did not fit.
 func (s *server) planPage(ctx context.Context, run *accounts.DryRun, cursor string) (next string, _ error) {
 	prefix := cmp.Or(run.Filter().ID, run.Filter().Prefix)
-	err := s.eachContract(ctx, new(reader), max(cursor, prefix), func(h *hall.Hall, id string, _ func() *accounts.Contract) bool {
+	err := s.eachContract(ctx, allContracts, max(cursor, prefix), func(h *hall.Hall, id string, _ func() *accounts.Contract) bool {
 		if !strings.HasPrefix(id, prefix) {
 			return false
 		} else if !run.Plan(h.Books(), id) {

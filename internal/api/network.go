@@ -17,7 +17,7 @@ func (s *server) status(context.Context, *struct{}) (*client.NodeStatus, error) 
 	agreed := current.Hall
 	status := &client.NodeStatus{
 		Network: s.cfg.Network.String(), PublicKey: s.cfg.PublicKey.String(), Validator: int(s.cfg.Self),
-		Release: s.cfg.Release, CaughtUp: health.CaughtUp, Overloaded: health.Overloaded, Ended: health.Ended,
+		Release: s.cfg.Release, CaughtUp: health.CaughtUp && !health.LacksHistory, Overloaded: health.Overloaded, Ended: health.Ended,
 		Epoch: current.Number, Validators: agreed.Size(), Committee: agreed.Committee, MaxRounds: agreed.MaxRounds(),
 		MaxAppeals: agreed.MaxAppeals, AppealWindowS: agreed.AppealWindow.Seconds(), PatienceS: agreed.Patience.Seconds(),
 		LeastRisk: s.reach(0, false).FalsePayout, Reach: s.reach(usualRisk, false),

@@ -67,10 +67,10 @@ func oneOffOf(q *client.Question) *accounts.Contract {
 }
 
 // oneOffOwner returns the application that asked a one-off question, or "".
-func (s *server) oneOffOwner(contract string) string {
+func (s *server) oneOffOwner(contract string) (string, error) {
 	id, _ := record.ParseQuestionID(contract[1:]) // What is no id finds no question.
-	seen, _ := s.look(id, false)                  // Nor does a fault.
-	return seen.question.Owner
+	seen, err := s.look(id, false)
+	return seen.question.Owner, err
 }
 
 func (r *reader) permitOneOff(q *client.Question) error {

@@ -19,7 +19,7 @@ func (s *server) withProbes(next http.Handler) http.Handler {
 		}
 		w.Header().Set("Cache-Control", "no-store")
 		if r.URL.Path == "/readyz" && !s.backend.Health().isReady() {
-			unsure(errors.New("it is behind the log, or the log has halted, or takes nothing from it")).write(w)
+			unsure(errors.New("it is behind the log or still fetching old results, or the log has halted, or takes nothing from it")).write(w)
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
@@ -27,4 +27,4 @@ func (s *server) withProbes(next http.Handler) http.Handler {
 	})
 }
 
-func (h Health) isReady() bool { return h.CaughtUp && !h.Unheard }
+func (h Health) isReady() bool { return h.CaughtUp && !h.Unheard && !h.LacksHistory }

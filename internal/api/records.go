@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
@@ -12,6 +13,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 type recordInput struct {
@@ -63,7 +65,38 @@ func (s *server) export(ctx context.Context, in *QuestionPath) (*dossier.Dossier
 		}
 		seals = append(seals, *proof)
 	}
-	return dossier.New(seen.question.Proof, seen.record, seen.encoded, asked, grounds, seals), nil
+	d := dossier.New(seen.question.Proof, seen.record, seen.encoded, asked, grounds, seals)
+	s.addTranscripts(ctx, d, seen.record)
+	return d, nil
+}
+
+// addTranscripts adds those that can be found in time. The rest of the file is worth having without them.
+func (s *server) addTranscripts(ctx context.Context, d *dossier.Dossier, q *certificate.Question) {
+	if s.cfg.Transcript == nil {
+		return
+	}
+	const most = 16 // of those that differ; each may be half a megabyte
+	var digests []record.TranscriptDigest
+	keepers := map[record.TranscriptDigest][]record.Validator{}
+	for c := range q.Citations() {
+		if keepers[c.Digest] == nil {
+			digests = append(digests, c.Digest)
+		}
+		keepers[c.Digest] = d.RosterOf(c.Hearing.Draw.Epoch).AppendKeepers(keepers[c.Digest], c.Validator)
+	}
+	ctx, cancel := context.WithTimeout(ctx, syncLimit)
+	defer cancel()
+	found := make([]*record.Transcript, min(len(digests), most))
+	var finding sync.WaitGroup
+	for i, digest := range digests[len(digests)-len(found):] {
+		finding.Go(func() { found[i] = s.cfg.Transcript(ctx, digest, keepers[digest]) })
+	}
+	finding.Wait()
+	for _, t := range found {
+		if t != nil {
+			d.Add((*dossier.Shown)(t))
+		}
+	}
 }
 
 func (s *server) showRecord(q *certificate.Question) (*client.Record, error) {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/csv"
 	"encoding/json"
@@ -18,8 +19,7 @@ import (
 const (
 	reportPage  = 5000
 	reportBytes = 8 << 20
-	metBytes    = 64               // to remember one open question
-	totalsLimit = 10 * time.Second // then the reader gets a cursor
+	metBytes    = 64 // to remember one open question
 )
 
 func (s *server) routeLists(api huma.API) {
@@ -97,13 +97,14 @@ func asJSON(body any) *huma.StreamResponse {
 type walk struct {
 	*listing
 	cursor  string
+	size    int             // of a page, if that is not the usual one
 	open    map[string]bool // those that it met open, and may meet again ended
 	release []func()        // of the memory that those take
 }
 
 // next returns the questions on the next page. The cursor is empty after the last.
 func (s *server) next(ctx context.Context, w *walk) (questions []client.Question, err error) {
-	page, err := s.page(ctx, w.listing, w.cursor, reportPage, reportBytes)
+	page, err := s.page(ctx, w.listing, w.cursor, cmp.Or(w.size, reportPage), reportBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -130,58 +131,6 @@ func (s *server) next(ctx context.Context, w *walk) (questions []client.Question
 func (w *walk) end() {
 	for _, release := range w.release {
 		release()
-	}
-}
-
-type totalsInput struct {
-	Filter
-	Contract string `query:"contract" maxLength:"128" doc:"Only this contract's."`
-	Cursor   string `query:"cursor" maxLength:"128" doc:"The next of the totals before."`
-}
-
-func (s *server) totals(ctx context.Context, in *totalsInput) (*client.Totals, error) {
-	l, err := s.newestFirst(ctx, in.Filter, in.Contract)
-	if err != nil {
-		return nil, err
-	}
-	t, w, began := &client.Totals{Awarded: new(big.Int), Paid: new(big.Int)}, &walk{listing: l, cursor: in.Cursor}, time.Now()
-	defer w.end()
-	settled := s.settledRank(in.Contract)
-	for {
-		questions, err := s.next(ctx, w)
-		if err != nil {
-			return nil, err
-		}
-		for i := range questions {
-			count(t, &questions[i])
-		}
-		// A cursor remembers nothing, so there is none while a question that was counted open may lie ahead.
-		at, _ := parsePlace(w.cursor)
-		if w.cursor == "" || time.Since(began) > totalsLimit && (len(w.open) == 0 || at.rank >= settled) {
-			t.Next = w.cursor
-			return t, nil
-		}
-	}
-}
-
-func count(t *client.Totals, q *client.Question) {
-	t.Count, t.Tokens = t.Count+1, t.Tokens.Plus(q.Tokens)
-	t.AddSums(q.Currency, big.NewInt(q.Award), big.NewInt(q.Paid))
-	switch q.Status {
-	case client.Pending:
-		t.Pending++
-	case client.Accepted:
-		t.Accepted++
-	case client.Final:
-		t.Final++
-	case client.Undetermined:
-		t.Undetermined++
-	}
-	if q.Disputed {
-		t.Disputed++
-	}
-	if q.Parked != nil {
-		t.Parked++
 	}
 }
 

@@ -10,10 +10,10 @@ import (
 
 // A retry is an ordinary question whose key names the claim that it takes up. So its id is known, and the hall keeps nothing for it.
 
-// isToRetry reports whether an ended claim is unresolved, and neither its asker nor the reader has retried it.
+// isToRetry reports whether an ended claim is unresolved, and neither its asker nor the reader has retried it, nor an adjuster ruled on it.
 // A payer's retry leaves the claim in its asker's list, since the payer may have chosen the moment and the sources.
 func (r *reader) isToRetry(q *client.Question) (bool, error) {
-	if q.Outcome != client.OutcomeUnresolved || q.IsOneOff() || isSequel(q) {
+	if q.Outcome != client.OutcomeUnresolved || q.IsOneOff() || isSequel(q) || q.RulingOf() != "" || r.hasRuling(q) {
 		return false, nil
 	}
 	for _, app := range []string{r.app, q.App} {

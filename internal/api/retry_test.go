@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/examples"
@@ -176,6 +177,11 @@ func TestAClaimAboutTheTimeOfAskingIsNotRetried(t *testing.T) {
 		{"{{ params.place }}", "{{ params.place }}, as of {{ today }},"},
 	} {
 		r := newRetrying(t, "by_clock", strings.Replace(string(template), change[0], change[1], 1))
-		r.wantRefused(r.retry(r.broker, r.unresolved(r.broker, "claim")), "reads the time of asking")
+		claim := r.unresolved(r.broker, "claim")
+		r.mu.Lock()
+		r.leapt += 24 * time.Hour
+		r.append()
+		r.mu.Unlock()
+		r.wantRefused(r.retry(r.broker, claim), "reads the time of asking")
 	}
 }

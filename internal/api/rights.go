@@ -28,7 +28,8 @@ func (s *server) rights(ctx context.Context, in *rightsInput) (*client.Rights, e
 		read = who.readOneOff
 	}
 	err = read(ctx, in.ID, func(h *hall.Hall, c *accounts.Contract) {
-		if !c.IsParty(who.app) {
+		rights.MayRule = who.app != "" && who.app == c.Adjuster && who.key.Scopes.Has(record.ScopeAsk|record.ScopeManage) && !h.Books().Held(c.ID)
+		if !c.MayAppeal(who.app) {
 			return
 		}
 		side := certificate.Claimant

@@ -69,6 +69,8 @@ var rights = map[string]right{
 	"GET /v1/questions/{id}":            {audience: involved, scopes: "read"},
 	"GET /v1/questions/{id}/record":     {audience: involved, scopes: "read"},
 	"GET /v1/questions/{id}/export":     {audience: parties, scopes: "read"},
+	"GET /v1/questions/{id}/adjustment": {audience: parties, scopes: "read"},
+	"GET /v1/questions/{id}/retry":      {audience: parties, scopes: "read"},
 	"GET /v1/questions/{id}/statements": {audience: parties, scopes: "read"},
 
 	"POST /v1/contracts/{id}/questions": {audience: askers, scopes: "ask", body: `{"args":{}}`},
@@ -124,6 +126,7 @@ type scene struct {
 	at               int
 	tokens           map[string]string
 	ended, open, key string
+	unresolved       string
 }
 
 func newScene(t *testing.T) *scene {
@@ -161,6 +164,9 @@ func newScene(t *testing.T) *scene {
 		n.runUntil(q.ID, status)
 		return q.ID
 	}
+	n.say(vague)
+	s.unresolved = claim("secret-vague", certificate.Final)
+	n.say(answer)
 	s.ended, s.open = claim("secret", certificate.Final), claim("secret-too", certificate.Accepted)
 	n.expect(0, "POST /v1/contracts/kept/watch", `{"every":"1h"}`, 202, "")
 	n.expect(0, "POST /v1/contracts/kessa/sweeps", `{"args":{},"metadata":{"why":"secret"}}`, 202, "", "Idempotency-Key: swept")
@@ -173,6 +179,8 @@ func (s *scene) call(route, caller string) (status int, text string) {
 	id, r := s.ended, rights[route]
 	if strings.HasSuffix(route, "appeals") {
 		id = s.open
+	} else if strings.HasSuffix(route, "retry") {
+		id = s.unresolved
 	}
 	request := strings.NewReplacer("questions/{id}", "questions/"+id, "{id}", "kept", "templates/{name}", "templates/port_closure",
 		"{name}", "books", "{number}", "0", "{key}", "swept", "{public_key}", s.key).Replace(route) + "?" + r.query

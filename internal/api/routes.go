@@ -26,6 +26,8 @@ func (s *server) route(api huma.API) {
 	get(api, "get-question", "/v1/questions/{id}", "Read a question, or wait for it", s.question)
 	post(api, "appeal", "/v1/questions/{id}/appeals", "Appeal an accepted outcome", escaped*record.MaxText+2*slack, s.appeal)
 	get(api, "get-record", "/v1/questions/{id}/record", "Read a question's rounds and votes", s.record)
+	get(api, "plan-retry", "/v1/questions/{id}/retry", "Read what to ask, to retry an unresolved claim", s.planRetry)
+	get(api, "get-adjustment", "/v1/questions/{id}/adjustment", "Read where a claim stands with its policy's adjuster", s.adjustment)
 	get(api, "export", "/v1/questions/{id}/export", "Export an ended question's whole record, to verify offline", s.export)
 	get(api, "list-statements", "/v1/questions/{id}/statements", "Read what the parties wrote about a question", s.statements)
 	post(api, "erase", "/v1/questions/{id}/erasures", "Erase what was written about a question", slack, s.erase)

@@ -34,7 +34,9 @@ func (s *server) keep(ctx context.Context, l *letter) <-chan error {
 		// Its request may reach the log even if its sender hangs up.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), submitLimit)
 		defer cancel()
-		if err := s.cfg.Keeper.Keep(ctx, s.roster(l.contract, l.question), l.Request, l.text); err != nil {
+		if roster, err := s.roster(l.contract, l.question); err != nil {
+			kept <- err
+		} else if err := s.cfg.Keeper.Keep(ctx, roster, l.Request, l.text); err != nil {
 			kept <- unsure(err)
 		} else {
 			kept <- nil
@@ -45,12 +47,13 @@ func (s *server) keep(ctx context.Context, l *letter) <-chan error {
 
 // roster lists the keepers of a question's texts, and then the validators
 // that follow the last of those by number, so that every node falls to the same ones.
-func (s *server) roster(contract string, id record.QuestionID) keeper.Roster {
-	return keeper.NewRoster(s.Keepers(s.Owner(contract)).Of(id), s.backend.Epoch().Members())
+func (s *server) roster(contract string, id record.QuestionID) (keeper.Roster, error) {
+	owner, err := s.Owner(contract)
+	return keeper.NewRoster(s.Keepers(owner).Of(id), s.backend.Epoch().Members()), err
 }
 
 // Owner implements [keeper.Rules].
-func (s *server) Owner(contract string) (owner string) {
+func (s *server) Owner(contract string) (owner string, _ error) {
 	s.backend.Read(func(h *hall.Hall) {
 		if c := h.Books().Contract(contract); c != nil {
 			owner = c.Owner
@@ -59,7 +62,7 @@ func (s *server) Owner(contract string) (owner string) {
 	if owner == "" && record.IsOneOff(contract) {
 		return s.oneOffOwner(contract)
 	}
-	return owner
+	return owner, nil
 }
 
 // Keepers implements [keeper.Rules].
@@ -125,7 +128,11 @@ func (s *server) texts(ctx context.Context, who *reader, id record.QuestionID) (
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchLimit)
 	defer cancel()
-	found := s.cfg.Keeper.Find(ctx, s.roster(seen.question.Contract, id), id, &who.call, wanted)
+	roster, err := s.roster(seen.question.Contract, id)
+	if err != nil {
+		return nil, err
+	}
+	found := s.cfg.Keeper.Find(ctx, roster, id, &who.call, wanted)
 	for i := range list {
 		hash, _ := hex.DecodeString(list[i].Hash)
 		if text, ok := found[string(hash)]; ok && list[i].ErasedAt.IsZero() {
@@ -158,7 +165,11 @@ func (s *server) firstSalt(ctx context.Context, l *letter) ([]byte, error) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, searchLimit)
 		defer cancel()
-		salt, err := s.cfg.Keeper.Recall(ctx, s.roster(l.contract, l.question), l.Request, l.text, first.Text)
+		roster, err := s.roster(l.contract, l.question)
+		if err != nil {
+			return nil, err
+		}
+		salt, err := s.cfg.Keeper.Recall(ctx, roster, l.Request, l.text, first.Text)
 		if err != nil {
 			return nil, unsure(err)
 		} else if salt == nil {

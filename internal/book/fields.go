@@ -106,6 +106,7 @@ func optionalFields() []field {
 		text("currency", func(d *draft, cell string) { d.Currency = strings.ToUpper(cell) }),
 		text("waiting", func(d *draft, cell string) { d.Cover.Waiting = cell }),
 		text("watch", func(d *draft, cell string) { d.Watch = &client.Schedule{Every: cell} }),
+		text("adjuster", func(d *draft, cell string) { d.Adjuster = cell }),
 		text("holder", func(d *draft, cell string) { d.Holder = strings.ToLower(cell) }),
 		text("askers", func(d *draft, cell string) { d.Askers = strings.Fields(cell) }),
 		text("appellants", func(d *draft, cell string) { d.Appellants = strings.Fields(cell) }),

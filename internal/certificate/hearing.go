@@ -66,6 +66,9 @@ func (r *Roster) Order(d Draw, seats int) []record.Validator { return r.AppendOr
 // AppendOrder appends what [Roster.Order] returns.
 func (r *Roster) AppendOrder(to []record.Validator, d Draw, seats int) []record.Validator {
 	all := ballot.AppendOrder(to, d.Seed, len(r.Members), d.Last, seats+r.gone.Len())
+	if r.gone == nil {
+		return all
+	}
 	order := slices.DeleteFunc(all[len(to):], func(v record.Validator) bool { return r.gone.Has(int(v)) })
 	return all[:len(to)+min(len(order), seats)]
 }

@@ -54,7 +54,9 @@ func (k *Counter) without(agreed ballot.Set) (_ contract.Link, doubted ballot.Se
 }
 
 // LeavesAnswer reports whether an answer stands after the round.
-func (r *Round) LeavesAnswer() bool { return r.Count.Verdict == Passed || r.Count.Upholds }
+func (r *Round) LeavesAnswer() bool { return r.hasAnswer() || r.Count.Upholds }
+
+func (r *Round) hasAnswer() bool { return r.Count.Verdict == Passed || r.Count.Verdict == Adjusted }
 
 // DividedByLink reports whether it leaves none, and might have if all of its seats had read a link.
 func (r *Round) DividedByLink() bool { return r.Without != contract.NoLink && !r.LeavesAnswer() }

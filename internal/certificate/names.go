@@ -13,5 +13,5 @@ func (c Cause) String() string {
 func (r AppealResult) String() string { return [...]string{"open", "lost", "won", "lapsed"}[r] }
 
 func (v Verdict) String() string {
-	return [...]string{"open", "passed", "split", "short", "repeated"}[v]
+	return [...]string{"open", "passed", "split", "short", "repeated", "adjusted"}[v]
 }

@@ -44,7 +44,7 @@ func (q *Question) isRefuted() bool {
 
 // MayReview reports whether a question can have one now. Whether it is due rests on the policy's other questions.
 func (q *Question) MayReview() bool {
-	return q.Status == Accepted && !q.Disputed() && q.Reviews() < MostReviews
+	return q.Status == Accepted && !q.Disputed() && q.Reviews() < MostReviews && !q.IsAdjusted()
 }
 
 // NextReview returns the one that would be filed.

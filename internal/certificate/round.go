@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/rules/count"
 )
 
@@ -96,6 +97,9 @@ func (q *Question) Seen() Moment {
 // Notes returns those of the answer that stands, joined by commas. Its latest appeal may add that its sources have gone.
 func (q *Question) Notes() string {
 	ruling, gone := q.Outcome().Ruling, false
+	if q.IsAdjusted() {
+		return strings.TrimSuffix(record.NoteAdjusted+","+ruling.Note, ",")
+	}
 	for _, r := range q.Rounds[q.Standing-1:] {
 		if r.Answer != nil {
 			gone = r.Gone
@@ -128,6 +132,7 @@ const (
 	Split            // honest validators are on both sides
 	Short            // no bar was reached, and it was given up
 	Repeated         // no bar was reached, and it was read again
+	Adjusted         // no seat was called, since an adjuster gave the answer
 )
 
 // A Count is what a record keeps of a tally.

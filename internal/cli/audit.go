@@ -144,6 +144,9 @@ func (a audited) tell(p printer) error {
 		for _, paid := range total.Paid {
 			explain.Printf(p.out, "paid     %d %s, by %d of them", paid.Amount, cmp.Or(paid.Currency, "with no currency"), paid.Payments)
 		}
+		for _, paid := range total.Ruled {
+			explain.Printf(p.out, "ruled    %d %s of that, by %d rulings of adjusters", paid.Amount, cmp.Or(paid.Currency, "with no currency"), paid.Payments)
+		}
 		if len(total.Paid) == 0 {
 			explain.Printf(p.out, "paid     nothing")
 		}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,19 +31,30 @@ func backupCommand() *cobra.Command {
 	var dir string
 	var noData, unencrypted bool
 	cmd := dirFlag(&cobra.Command{
-		Use:   "backup FILE --dir DIR",
-		Short: "Save a validator's keys, settings and data as one file, whether or not it is running",
-		Long: `Backup saves all of a validator's directory as one file. A node that is running goes on.
+		Use:   "backup FOLDER|FILE --dir DIR",
+		Short: "Save a validator's keys, settings and data, whether or not it is running",
+		Long: `Backup saves all of a validator's directory in a folder or as one file. A node that is running goes on.
 
-The file holds the validator's keys, so it is encrypted with the passphrase in the file that
-$` + home.PassphraseVariable + ` names. FILE is replaced only once the new backup is whole: all the
+If you name a FOLDER that exists, the backup in it is brought up to date: history that it already
+holds is not checked or copied again. Any other name gets one FILE, with everything.
+
+A backup holds the validator's keys, so it is encrypted with the passphrase in the file that
+$` + home.PassphraseVariable + ` names. The earlier one is replaced only once the new one is whole: the
 data is checked first, and the backup fails if that is damaged, or could not run by itself.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if isWithin(filepath.Dir(args[0]), dir) {
+			file, isFolder := home.FileOf(args[0])
+			if isFolder && noData {
+				return misused(cmd, errors.New("--no-data would drop the folder's history; name a file"))
+			}
+			if isWithin(filepath.Dir(file), dir) {
 				return misused(cmd, fmt.Errorf("save the backup outside %s; it would be lost with that, and each later backup would hold it", dir))
 			}
-			err := writeWhole(args[0], !unencrypted, func(w io.Writer) error { return archive(cmd.Context(), dir, args[0], !noData, w) })
+			save := saveFile
+			if isFolder {
+				save = saveFolder
+			}
+			err := save(file, !unencrypted, func(held home.Stamps, w io.Writer) error { return archive(cmd.Context(), dir, file, held, !noData, w) })
 			if errors.Is(err, home.ErrNoPassphrase) {
 				return misused(cmd, fmt.Errorf("a backup holds keys: %w, or give --unencrypted", err))
 			} else if err != nil {
@@ -81,7 +93,7 @@ func isWithin(folder, dir string) bool {
 }
 
 // archive has the node write the backup if it is running, and otherwise keeps it from starting.
-func archive(ctx context.Context, dir, file string, withData bool, w io.Writer) error {
+func archive(ctx context.Context, dir, file string, held home.Stamps, withData bool, w io.Writer) error {
 	h, err := home.LoadSettings(dir)
 	if err != nil {
 		return err
@@ -97,6 +109,7 @@ func archive(ctx context.Context, dir, file string, withData bool, w io.Writer) 
 		return fmt.Errorf("nothing was saved, since no node could start on these files: %w", err)
 	}
 	earlier := custody.EarlierAt(file)
+	earlier.Held = held
 	isFirst := !earlier.Exists && !order.HasVoted(h.MarkFile()) // Or else its data is lost, and not yet to come.
 	if !withData || !hasData && isFirst {
 		return h.Archive(w, "")
@@ -116,6 +129,34 @@ func archive(ctx context.Context, dir, file string, withData bool, w io.Writer) 
 	}
 	defer lock.Close()
 	return custody.BackUpClosed(ctx, h, earlier, w)
+}
+
+// A backupWriter leaves out the content of the files that are held.
+type backupWriter func(held home.Stamps, w io.Writer) error
+
+func saveFile(file string, encrypted bool, write backupWriter) error {
+	return writeWhole(file, encrypted, func(w io.Writer) error { return write(nil, w) })
+}
+
+// saveFolder takes the name of the folder's own file.
+func saveFolder(file string, encrypted bool, write backupWriter) (err error) {
+	folder, err := home.OpenFolder(filepath.Dir(file))
+	if err != nil {
+		return err
+	}
+	defer func() { err = cmp.Or(err, folder.Close()) }()
+	return writeWhole(file, encrypted, func(w io.Writer) error {
+		backup, sink := io.Pipe()
+		written := make(chan error, 1)
+		go func() {
+			err := write(folder.Held(), sink)
+			written <- err
+			sink.CloseWithError(err)
+		}()
+		err := folder.Split(backup, w)
+		backup.CloseWithError(err)
+		return cmp.Or(<-written, err)
+	})
 }
 
 // writeWhole gives a private file its name only once it is all on the disk.
@@ -151,19 +192,14 @@ func writeEncrypted(file io.Writer, write func(io.Writer) error) error {
 func restoreCommand() *cobra.Command {
 	var dir string
 	cmd := dirFlag(&cobra.Command{
-		Use:   "restore FILE --dir DIR",
+		Use:   "restore FOLDER|FILE --dir DIR",
 		Short: "Put a backup into a new directory, or its data into one that has lost that",
 		Long: `Restore puts a backup into DIR. If DIR still has its keys, only the data is restored,
 and the shares if it has none. It replaces no file, but the node will no longer rely on
 a file "signed" that is there. Make sure that the old node is off before you start this one.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			backup, err := os.Open(args[0])
-			if err != nil {
-				return err
-			}
-			defer backup.Close()
-			onlyData, err := home.Restore(backup, dir)
+			onlyData, err := home.RestoreFrom(args[0], dir)
 			if err != nil {
 				return err
 			}

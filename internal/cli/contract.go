@@ -116,6 +116,7 @@ func contractCreateCommand() *cobra.Command {
 	cmd.Flags().StringVar(&from, "from", "", `a JSON array of {"id": …, "params": {…}}, or - for standard input`)
 	cmd.Flags().StringSliceVar(&one.Askers, "asker", nil, "another application that may ask and appeal")
 	cmd.Flags().StringSliceVar(&one.Appellants, "appellant", nil, "another application that may only appeal")
+	cmd.Flags().StringVar(&one.Adjuster, "adjuster", "", "an application on neither side, which may rule on its unresolved claims")
 	cmd.Flags().StringVar(&one.Holder, "holder", "", "the public key of a holder, who may read, ask and appeal; see token holder")
 	// --public lets anyone check the contract's answers with no key, as a market's traders must. It is off since
 	// claims are private. Not measured; the nearest entry is journal/access.md.
@@ -207,6 +208,9 @@ func (s session) showParties(c *client.Contract) {
 	}
 	if len(c.Askers) > 0 {
 		explain.Printf(s.out, "may ask   %s", strings.Join(c.Askers, " "))
+	}
+	if c.Adjuster != "" {
+		explain.Printf(s.out, "adjuster  %s", c.Adjuster)
 	}
 	if len(c.Appellants) > 0 {
 		explain.Printf(s.out, "appellant %s", strings.Join(c.Appellants, " "))

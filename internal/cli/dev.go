@@ -65,6 +65,8 @@ With --models and --web live, its validators ask real models about real pages.`,
 	cmd.Flags().StringVar(&models, "models", "", "a YAML `FILE` of real models, as for contract try, which the validators take in turn")
 	cmd.Flags().StringVar(&options.Web, "web", "", "live to fetch pages from their real addresses, or simulated (default as it was, and at first simulated)")
 	cmd.Flags().BoolVar(&options.AllowPrivate, "allow-private", false, "with --web live, also fetch from this machine and its network")
+	cmd.Flags().StringVar(&options.Archive, "archive", "", "a `FOLDER` that the validators share as their archive of old claims")
+	cmd.Flags().DurationVar(&options.Keep, "keep", 0, "with --archive, how long a claim stays on their own disks once it has ended (default 168h)")
 	cmd.Flags().Bool("json", false, "once it is ready, print what dev.json holds")
 	return cmd
 }

@@ -21,7 +21,10 @@ func exportCommand() *cobra.Command {
 		Short: "Save a question's whole record as one file that verifies offline",
 		Long: `Export waits for a question to end, and writes its result, proof, rounds, passages
 and votes to FILE, or to standard output, with its template, its terms and the seals
-of its draws. An undetermined question exports too.`,
+of its draws. An undetermined question exports too.
+
+Each seat has the name of its model. A payout or an appeal also has the prompts and
+the text of the pages behind its passages.`,
 		Example: "  tallyhall export 3f9c… claim.json\n  tallyhall verify claim.json --explain",
 		Args:    cobra.RangeArgs(1, 2),
 	}, func(ctx context.Context, s session, args []string) error {
@@ -32,6 +35,9 @@ of its draws. An undetermined question exports too.`,
 		d, err := s.dossier(ctx, q)
 		if err != nil {
 			return err
+		}
+		if n := d.Lacking(); n > 0 {
+			fmt.Fprintf(os.Stderr, "tallyhall: %d of its %d transcripts could not be found, so the file has only their digests; a later export may have them\n", n, len(d.Transcripts))
 		}
 		file, err := json.MarshalIndent(d, "", "  ")
 		if err != nil {

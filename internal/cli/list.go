@@ -56,7 +56,7 @@ contract that names you or is public, give --contract, or --owner, which may be 
 	cmd.Flags().BoolVar(&totals, "totals", false, "print counts and sums instead")
 	cmd.MarkFlagsMutuallyExclusive("csv", "totals")
 	cmd.MarkFlagsMutuallyExclusive("csv", "json")
-	cmd.AddCommand(retryCommand())
+	cmd.AddCommand(retryCommand(), dateCommand())
 	return cmd
 }
 
@@ -70,6 +70,7 @@ func filterFlags(cmd *cobra.Command, filter *client.Filter) {
 	f.StringVar((*string)(&filter.Status), "status", "", "pending, accepted, final, undetermined, open or ended")
 	f.StringVar((*string)(&filter.Outcome), "outcome", "", "awarded, denied or unresolved; or inconclusive, for those that were too early or whose sources conflict")
 	f.StringVar(&filter.Cause, "cause", "", "only those that are undetermined for this cause, such as fault or disagreement")
+	f.BoolVar(&filter.ToRule, "to-rule", false, "only the unresolved claims that await their adjuster's ruling")
 	f.BoolVar(&filter.ToRetry, "to-retry", false, "only the unresolved claims that neither you nor their asker has retried")
 	f.BoolVar(&filter.Named, "named", false, "also those on any contract that names you, which anyone can make")
 	f.BoolVar(&filter.Disputed, "disputed", false, "only those under appeal")

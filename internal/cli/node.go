@@ -30,7 +30,7 @@ It exits 6 once the validator has been removed, or its keys have been replaced.`
 			if err != nil {
 				return err
 			}
-			heap.TuneNode(cmd.Context(), len(h.Genesis.Validators))
+			heap.TuneNode(cmd.Context(), len(h.Genesis.Validators), h.Settings.Pprof != "")
 			if err = node.Run(cmd.Context(), h, node.Hooks{}); errors.Is(err, node.ErrRemoved) {
 				return exitError{exitRemoved, err}
 			}

@@ -90,7 +90,7 @@ func policyFlags(cmd *cobra.Command, p *client.Policy, every *string) {
 }
 
 func policyCommands() []*cobra.Command {
-	return []*cobra.Command{amendCommand(), renewCommand(), cancelCommand(), moveCommand(), retireCommand(), policyHistoryCommand(),
+	return []*cobra.Command{amendCommand(), renewCommand(), cancelCommand(), moveCommand(), adjusterCommand(), retireCommand(), policyHistoryCommand(),
 		contractWatchCommand(), unwatchCommand(), watchesCommand(), sweepCommand()}
 }
 
@@ -281,11 +281,7 @@ func (s session) showLife(c *client.Contract) {
 		explain.Printf(s.out, "stopped   %s", c.NeedsMove)
 	}
 	if p := c.Proposed; p != nil {
-		if p.Holder != "" {
-			explain.Printf(s.out, "proposed  that the holder's rights go to the key %s", p.Holder)
-		} else {
-			explain.Printf(s.out, "proposed  a move --to %s --earlier %s %s", p.Move.Template, p.Move.Earlier, p.Move.Params)
-		}
+		explain.Printf(s.out, "proposed  %s", proposalText(p))
 		explain.Printf(s.out, "          which waits for the consent of %s", strings.Join(p.Waiting, ", "))
 	}
 	if c.Owed > 0 {

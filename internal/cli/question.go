@@ -201,6 +201,8 @@ func explainCommand() *cobra.Command {
 			explain.Story(s.out, story, statements...)
 			if !story.Status.Ended() {
 				explain.Outlook(s.out, q)
+			} else if q.Outcome == client.OutcomeUnresolved {
+				s.tellAdjustment(ctx, q.ID)
 			}
 		})
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -76,30 +77,36 @@ func (s session) toRetry(ctx context.Context, filter client.Filter, ids []string
 	return ids, nil
 }
 
-// planRetries reads each claim again with its proof, or a node that lied in a list would choose what is asked.
 func (s session) planRetries(ctx context.Context, ids []string) ([]retry, error) {
-	const together = 64
-	plans, policies := make([][]retry, len(ids)), &retryPolicies{client: s.Client}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(together)
-	for i, id := range ids {
-		group.Go(func() error {
-			q, err := s.Get(ctx, id)
-			if err != nil {
-				return fmt.Errorf("reading %s: %w", id, err)
-			}
-			rows, err := policies.plan(ctx, q)
-			if why, isRefused := errors.AsType[noRetry](err); isRefused {
-				plans[i], err = []retry{{RetryOf: q.ID, Contract: q.Contract, Error: why.Error()}}, nil
-			}
-			for _, row := range rows {
-				plans[i] = append(plans[i], retry{RetryOf: q.ID, Contract: q.Contract, row: row})
+	plans := make([][]retry, len(ids))
+	err := eachTogether(ctx, len(ids), func(ctx context.Context, i int) error {
+		rows, err := s.PlanRetry(ctx, ids[i])
+		if problem, isRefused := errors.AsType[*client.Problem](err); isRefused && problem.Code == client.CodeConflict {
+			q, err := s.Get(ctx, ids[i])
+			if err == nil {
+				plans[i] = []retry{{RetryOf: q.ID, Contract: q.Contract, Error: strings.TrimPrefix(problem.Detail, "path.id: ")}}
 			}
 			return err
-		})
-	}
-	err := group.Wait()
+		} else if err != nil {
+			return fmt.Errorf("reading %s: %w", ids[i], err)
+		}
+		for _, row := range slices.Backward(rows) {
+			plans[i] = append(plans[i], retry{RetryOf: ids[i], Contract: row.Contract, row: row})
+		}
+		return nil
+	})
 	return slices.Concat(plans...), err
+}
+
+// eachTogether does so many reads, some at a time, and stops at the first error. Each waits for the log, and those that wait together share that.
+func eachTogether(ctx context.Context, n int, read func(ctx context.Context, i int) error) error {
+	const together = 64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(together)
+	for i := range n {
+		group.Go(func() error { return read(ctx, i) })
+	}
+	return group.Wait()
 }
 
 // askRetries asks each claim's main retry, or else those under earlier editions, and gives each its id or its refusal.

@@ -17,6 +17,11 @@ const maxReply = 16 << 10
 // inconclusive is the key of the answers that every template allows.
 const inconclusive = "inconclusive"
 
+// IsInconclusive reports whether an answer, as canonical JSON, says that it is too early or that the sources conflict.
+func IsInconclusive(answer []byte) bool {
+	return bytes.HasPrefix(answer, []byte(`{"`+inconclusive+`"`))
+}
+
 // An Answer has been checked against a template. It is immutable and cheap to
 // copy. The zero value is no answer.
 type Answer struct{ body *answerBody }

@@ -22,7 +22,7 @@ const (
 )
 
 var baseEnv = sync.OnceValues(func() (*cel.Env, error) {
-	return cel.NewEnv(append(ownFunctions(),
+	return cel.NewEnv(append(append(ownFunctions(), distanceFunctions()...),
 		cel.OptionalTypes(), ext.Strings(), ext.Math(),
 		cel.CrossTypeNumericComparisons(true),
 		cel.HomogeneousAggregateLiterals(),
@@ -92,6 +92,9 @@ func (o objectTypes) compile(text string, vs vars, want ...*types.Type) (*progra
 		return nil, o.explain(firstIssue(issues, ""), vs)
 	}
 	if bad := vetTypes(tree.NativeRep()); bad != nil {
+		return nil, bad
+	}
+	if bad := o.vetTracks(tree.NativeRep()); bad != nil {
 		return nil, bad
 	}
 	// Nothing tells the checker what a bare [] is a list of.

@@ -8,6 +8,7 @@ import (
 
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
+	"cel.dev/cel-go/common/types/traits"
 
 	"github.com/tallyhall/tallyhall/internal/web/selector"
 )
@@ -104,8 +105,25 @@ func (m *mapping) answerOf(t *Template, s *scope) (_ Answer, err error) {
 		if answer.values[field], err = p.eval(s); err != nil {
 			return Answer{}, err
 		}
+		answer.values[field] = answer.shape.fields[field].fromRows(answer.values[field])
 	}
 	return t.ParseResult(appendJSON(nil, answer))
+}
+
+// fromRows returns a value as it is, unless it is rows. Of those it keeps the fields that the answer declares.
+func (s *shape) fromRows(v ref.Val) ref.Val {
+	if s.kind != listKind || s.item.kind != objectKind {
+		return v
+	}
+	var kept []ref.Val
+	for _, item := range items(v.(traits.Lister)) {
+		row, o := item.(*object), newObject(s.item)
+		for i, f := range s.item.fields {
+			o.values[i] = row.get(row.shape.index(f.name))
+		}
+		kept = append(kept, o)
+	}
+	return newList(kept)
 }
 
 // rows returns the rows that are kept, in order. A value that does not fit its field does no harm in a row that is left out without it.

@@ -58,6 +58,9 @@ func (x *estimator) fixedSteps(e ast.Expr) (steps int) {
 		if slices.Contains(calendarFunctions, part.AsCall().FunctionName()) {
 			steps += zoneSteps
 		}
+		if part.AsCall().FunctionName() == "distance_km" || trackFields[part.AsCall().FunctionName()] != nil {
+			steps += fixSteps
+		}
 		steps += x.presenceSteps(part)
 	}))
 	return steps
@@ -106,7 +109,7 @@ func (x *estimator) charge(e ast.Expr, size extent, bytesPerStep int) float64 {
 	case t.Kind() == types.ListKind:
 		c.texts = t.Parameters()[0].Kind() == types.StringKind
 		x.charges[e.ID()] = c
-		return size.items * (1 + forText)
+		return size.items * (1 + float64(c.perItem) + forText)
 	}
 	return 0
 }
@@ -183,6 +186,11 @@ func (x *estimator) call(e ast.Expr, names map[string]extent) (steps float64, si
 		var argSteps float64
 		argSteps, sizes[i] = x.walk(arg, names)
 		steps += argSteps
+		if i == 0 && trackFields[name] != nil {
+			c := x.charges[arg.ID()]
+			c.perItem = fixSteps
+			x.charges[arg.ID()] = c
+		}
 		if rate := x.readingRate(name, args, i); rate > 0 {
 			steps += x.charge(arg, sizes[i], rate)
 		}

@@ -133,6 +133,14 @@ func (t *Template) Args() (args []Arg) {
 	return args
 }
 
+// AnswerForm lists the fields of the template's answer, in the same way.
+func (t *Template) AnswerForm() (fields []Arg) {
+	for _, f := range t.result.fields {
+		fields = append(fields, f.describe())
+	}
+	return fields
+}
+
 func (s *shape) describe() Arg {
 	arg := Arg{Name: s.name, Type: string(s.kind), About: s.about, Choices: slices.Clone(s.choices), Required: s.isRequired()}
 	if s.fallback != nil {

@@ -21,8 +21,12 @@ const silent, unclear = "silent", "unclear"
 
 // outcomeOnFeed returns the award that a template makes of a file, or why there is none.
 func outcomeOnFeed(source []byte, params, body string) string {
+	return outcomeOfArgsOnFeed(source, params, "", body)
+}
+
+func outcomeOfArgsOnFeed(source []byte, params, args, body string) string {
 	terms := must(must(contract.Parse(source)).Bind([]byte(params)))
-	c := must(contract.Cover{{Terms: terms}}.Ask(nil, time.Date(2029, 1, 1, 0, 0, 0, 0, time.UTC)))
+	c := must(contract.Cover{{Terms: terms}}.Ask([]byte(args), time.Date(2029, 1, 1, 0, 0, 0, 0, time.UTC)))
 	values, _, err := must(selector.Compile(must(c.Brief()).Request(0).Select)).Select([]byte(body))
 	if err != nil {
 		return unclear

@@ -84,7 +84,6 @@ var (
 	awards       = newMemo[int64](1<<13, 63)   // by all that the award reads, if it has no closure
 	steadyStates = newMemo[bool](1<<13, 256)   // whether an award of nothing leaves a state as it is, by that and the params that are read
 	origins      = newMemo[string](1<<13, 63)  // the site of an address, by its scheme and host
-	longVotes    = newMemo[Vote](1<<12, 63)    // by their bytes
 	results      = newMemo[Answer](1<<11, 400) // by their JSON
 	wordings     = newMemo[Answer](1<<11, 400) // by their abridged JSON
 	rewordings   = newMemo[Answer](1<<13, 500) // by both

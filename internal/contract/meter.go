@@ -38,6 +38,7 @@ func (m *meter) spend(steps int) {
 type charge struct {
 	steps        int
 	bytesPerStep int  // if not 0, its value is charged too
+	perItem      int  // beyond the one step for each item of a list
 	texts        bool // its value is a list of texts
 }
 
@@ -47,7 +48,7 @@ func (c charge) forValue(v ref.Val, m *meter) {
 	case types.String:
 		m.spend(len(v) / c.bytesPerStep)
 	case traits.Lister:
-		m.spend(length(v))
+		m.spend(length(v) * (1 + c.perItem))
 		for i := 0; c.texts && i < length(v); i++ {
 			c.forValue(v.Get(types.Int(i)), m)
 		}

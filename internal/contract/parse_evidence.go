@@ -132,7 +132,7 @@ func (p *parser) mapping(n node, format selector.Format, subject vars) *mapping 
 		if f.fallback == nil && p.rules[i].kind != uncheckedRule {
 			field.required("give an expression over rows")
 		}
-		m.answer = append(m.answer, p.expression(field, all, f.celType))
+		m.answer = append(m.answer, p.mapped(field, all, f, m.row))
 	}
 	return m
 }
@@ -150,6 +150,20 @@ func idPaths(n node, format selector.Format) (paths [][]string) {
 		paths = append(paths, pathOf(at, "", format))
 	}
 	return paths
+}
+
+// mapped compiles the expression for one field of the answer. A list of objects may be given rows that have its fields.
+func (p *parser) mapped(n node, vs vars, f, row *shape) *program {
+	if f.kind != listKind || f.item.kind != objectKind {
+		return p.expression(n, vs, f.celType)
+	}
+	for _, wanted := range f.item.fields {
+		i := row.index(wanted.name)
+		if fits := i >= 0 && row.fields[i].celType.IsExactType(wanted.celType); !fits && strings.Contains(n.text(), "rows") {
+			n.fail("needs rows that have "+wanted.name+", of type "+string(wanted.kind), "declare that under row")
+		}
+	}
+	return p.expression(n, vs, types.NewListType(row.celType))
 }
 
 func (p *parser) articleRules(n node, subject vars) *articleRules {

@@ -247,6 +247,7 @@ func describeFailure(err error) string {
 		{"integer overflow", "overflows"},
 		{"no such key", "looks up a key that is not there"},
 		{"no such zone", "names a time zone that does not exist"},
+		{"no such place", "names a latitude or a longitude that does not exist"},
 		{"no such time", "names a date or a time of day that does not exist"},
 		{"index out of", "looks past the end of a list or text"},
 		{"operation cancelled", costsTooMuch},

@@ -13,7 +13,7 @@ import (
 // that put the same answers in the same order get the same ranking, with their own sums in the same places.
 // A vote keeps its first few rankings, since thousands of policies may share its hearing, and they seldom have over three.
 //
-// Invariant: it never changes once it is kept, and what it shows is among what it asked. A zero answer stands for a vote's lone statement.
+// Invariant: it never changes once it is kept, and what it shows is among what it asked.
 type ranking struct {
 	panel   panel
 	patient bool
@@ -46,14 +46,17 @@ type ranked struct {
 
 // rank rules on a vote that fits the panel, under the terms of one period, or under [anyTerms].
 func (c *Case) rank(vote Vote, p panel, old *Ruled, period int, patient bool) (found ranked) {
-	shelf, lone := c.template.rankingsOf(vote)
+	if c.rankByMajority(vote, p, old, period, &found) {
+		return found
+	}
+	shelf := c.template.rankingsOf(vote)
 	var newest *ranking
 	if shelf != nil && old == nil {
 		newest = shelf.Load()
 	}
 	kept := 0
 	for r := newest; r != nil; r, kept = r.older, kept+1 {
-		if r.panel == p && r.patient == patient && r.applies(c, period, lone, &found) {
+		if r.panel == p && r.patient == patient && r.applies(c, period, &found) {
 			return found
 		}
 	}
@@ -66,37 +69,24 @@ func (c *Case) rank(vote Vote, p panel, old *Ruled, period int, patient bool) (f
 	if shelf == nil || old != nil || kept == rankingsKept || len(r.asked) > mostValued {
 		return found
 	}
-	if !lone.IsZero() {
-		r.answer, r.shown, r.room[0].Answer = Answer{}, Answer{}, Answer{}
-	}
 	shelf.Store(r)
 	return found
 }
 
-// loneSites is the most sites in a vote whose rankings its template keeps. Each takes two bits of an index.
-const loneSites = 4
-
-// rankingsOf returns where a vote's are kept, or nil. Most votes have a lone statement, which is then all that a ranking can
-// value or give, unless numbers are combined. Those share theirs with every vote whose sites are of the same kinds.
-func (t *Template) rankingsOf(vote Vote) (_ *atomic.Pointer[ranking], lone Answer) {
-	known := vote.unpacked
-	switch {
-	case known == nil || known.template != t:
-		return nil, lone
-	case len(known.statements) == 1 && len(vote.Voices) <= loneSites && !t.combines:
-		return &t.loneRankings[known.kinds], known.statements[0]
-	case t.hasPredicates: // They may read the terms.
-		return nil, lone
+// rankingsOf returns where a vote's are kept, or nil.
+func (t *Template) rankingsOf(vote Vote) *atomic.Pointer[ranking] {
+	if known := vote.unpacked; known != nil && known.template == t && !t.hasPredicates { // Predicates may read the terms.
+		return &known.rankings
 	}
-	return &known.rankings, lone
+	return nil
 }
 
 // applies reports whether some terms put the answers in the same order, and if so fills in what they come to.
-func (r *ranking) applies(c *Case, period int, lone Answer, found *ranked) bool {
+func (r *ranking) applies(c *Case, period int, found *ranked) bool {
 	type change struct{ was, is int64 }
 	changes := append(make([]change, 0, 2+2*mostValued), change{0, 0}, change{Unbounded, Unbounded})
 	for _, v := range r.asked {
-		a, own := cmp.Or(v.Answer, lone), found.worth
+		a, own := v.Answer, found.worth
 		if a != found.shown { // Otherwise a ranking that did not apply has valued it.
 			own = c.worthIn(period, a)
 		}
@@ -118,7 +108,7 @@ func (r *ranking) applies(c *Case, period int, lone Answer, found *ranked) bool 
 			found.Most = a.is
 		}
 	}
-	found.note, found.answer = r.note, cmp.Or(r.answer, lone)
+	found.note, found.answer = r.note, r.answer
 	return true
 }
 

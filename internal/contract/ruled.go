@@ -86,6 +86,9 @@ func (c *Case) IsReport(r Ruled) bool {
 // withoutLater returns a vote without its statements on an incident that clearly came after the question. They say nothing of a report's.
 func (c *Case) withoutLater(vote Vote, report Answer) Vote {
 	isLater := func(a Answer) bool { return c.Misses(a, report) }
+	if !slices.ContainsFunc(vote.statements(), isLater) {
+		return vote
+	}
 	vote = vote.editable()
 	for i, voice := range vote.Voices {
 		if !slices.ContainsFunc(voice.Statements, isLater) {

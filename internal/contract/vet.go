@@ -23,6 +23,7 @@ var functions = []string{
 	"math.@min", "math.@max", "math.abs", "math.ceil", "math.floor", "math.round",
 	"first", "last", "orValue", "hasValue",
 	"timestamp", "duration", "at", "date", "clock", "weekday", "add_days", "minutes", "hours", "days", "sum", "escape",
+	"distance_km", "track_km", "track_wind",
 }
 
 // vetSyntax refuses what could make type checking itself slow, or hide what an expression reads.

@@ -21,7 +21,7 @@ type Vote struct {
 // An unpackedVote holds what is worked out once for all who rule on a vote.
 type unpackedVote struct {
 	template   *Template
-	kinds      uint8                   // of its last few voices, two bits for each
+	majority   majority
 	rankings   atomic.Pointer[ranking] // the newest
 	statements []Answer                // see [Vote.statements]
 
@@ -223,17 +223,6 @@ func (v Vote) pack(packed []byte) []byte {
 
 // UnpackVote is the inverse of [Template.PackVote]. It refuses any bytes that PackVote would not write, but takes a long vote however it is deflated.
 func (t *Template) UnpackVote(b []byte) (Vote, error) {
-	if len(b) <= usualVoteBytes || b[0] == deflatedMark {
-		return t.unpackVote(b)
-	}
-	// Sites differ mostly while a story breaks, and then many hearings read the same pages. They share the vote's rankings too.
-	return longVotes.recallSmall(t, b, func() (Vote, error) { return t.unpackVote(b) })
-}
-
-// usualVoteBytes is room for one statement of a few numbers.
-const usualVoteBytes = 10
-
-func (t *Template) unpackVote(b []byte) (Vote, error) {
 	b = inflated(b)
 	if len(b) == 0 {
 		return Vote{}, errNoVote
@@ -271,9 +260,7 @@ func (t *Template) unpackVote(b []byte) (Vote, error) {
 		return Vote{}, errNoVote
 	}
 	known.statements = v.gather(known.different[:0])
-	for _, voice := range v.Voices {
-		known.kinds = known.kinds<<2 | uint8(voice.Kind)
-	}
+	known.majority = t.majorityOf(v)
 	return v, nil
 }
 

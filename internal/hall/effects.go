@@ -61,9 +61,9 @@ type Effects struct {
 
 // An Archive remembers the questions that the hall has forgotten.
 type Archive interface {
-	// Ended returns the digest of the request that asked a question, and the
-	// height at which it ended. It must not guess: if it cannot tell, it panics.
-	Ended(record.QuestionID) (request record.Digest, height uint64, ok bool)
+	// Ended reports whether a question ended in a block that the hall has finished, and whether the
+	// request with this digest asked it. It must not guess: if it cannot tell, it panics.
+	Ended(id record.QuestionID, request record.Digest) (same, ok bool)
 }
 
 // A Member is what a validator declared about itself.

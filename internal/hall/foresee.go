@@ -8,6 +8,15 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
+// mostForeseen is more seats than the first call of nearly any appeal has.
+const mostForeseen = 80
+
+// HasNoSeatIn reports, at a small part of the cost of [Hall.ForeseeAppeal], that an appeal's draw is known and leaves this hall's validators far down the list.
+func (h *Hall) HasNoSeatIn(appeal *record.Request) bool {
+	id, err := record.ParseQuestionID(appeal.Subject)
+	return err == nil && h.kernel.IsPassedOver(id, mostForeseen)
+}
+
 // ForeseeAppeal returns the duties that an appeal would probably bring if the next block had it, and the key that must have signed it.
 // The key is nil unless the appeal would be filed, and heard at once by a draw that is known.
 func (h *Hall) ForeseeAppeal(r *record.Request) ([]kernel.Duty, ed25519.PublicKey) {

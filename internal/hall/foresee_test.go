@@ -38,3 +38,27 @@ func TestTheSeatsOfAnAppealAreForeseenAsTheyAreThenCalled(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyValidatorsFarDownAnAppealsDrawAreSparedForeseeingIt(t *testing.T) {
+	t.Parallel()
+	const validators = 100
+	c := newCrowd(t, validators)
+	c.agreeOn(`{"hours": 60}`)
+	id := c.accept()
+	c.run(time.Second)
+	appeal := record.Request{Kind: record.Appeal, App: "claimant", Key: "first", Subject: id.String()}
+	foreseen, _ := c.hall.ForeseeAppeal(&appeal)
+	spared, snapshot := 0, snapshotOf(c.hall)
+	for v := range record.Validator(validators) {
+		host := c.host()
+		host.Serves = func(served record.Validator) bool { return served == v }
+		if must(hall.Restore(c.hall.Config(), host, snapshot)).HasNoSeatIn(&appeal) {
+			if spared++; slices.ContainsFunc(foreseen, func(d kernel.Duty) bool { return d.To == v }) {
+				t.Errorf("validator %d has a seat, and is spared", v)
+			}
+		}
+	}
+	if len(foreseen) == 0 || spared != 20 {
+		t.Errorf("%d seats are foreseen, and %d validators spared", len(foreseen), spared)
+	}
+}

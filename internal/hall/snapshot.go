@@ -15,7 +15,12 @@ import (
 // whether or not it has been restored along the way. It only copies what later blocks could change.
 // The encoding, which takes far longer, is done as the pieces are read, and may run beside Apply.
 func (h *Hall) Freeze() iter.Seq[[]byte] {
-	parts := []iter.Seq[[]byte]{h.books.Freeze(), h.kernel.Freeze(), h.steering.Freeze(), slices.Values([][]byte{record.Encode(h.clock)})}
+	workers := kernel.Workers(kernel.InTurn)
+	if h.host.Spread != nil {
+		workers = h.host.Spread
+	}
+	parts := [...]iter.Seq[[]byte]{3: slices.Values([][]byte{record.Encode(h.clock)})}
+	workers.Do(func() { parts[0] = h.books.Freeze() }, func() { parts[1] = h.kernel.Freeze(workers) }, func() { parts[2] = h.steering.Freeze() })
 	return func(yield func([]byte) bool) {
 		for _, part := range parts {
 			for piece := range part {

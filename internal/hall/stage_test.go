@@ -160,11 +160,11 @@ func (s *stage) host() hall.Host {
 	return hall.Host{Host: trusting, Archive: s, Serves: func(record.Validator) bool { return true }}
 }
 
-func (s *stage) Ended(id record.QuestionID) (record.Digest, uint64, bool) {
+func (s *stage) Ended(id record.QuestionID, request record.Digest) (same, ok bool) {
 	if q := s.ended[id]; q != nil {
-		return q.Request, q.Ended.Height, true
+		return q.Request == request, true
 	}
-	return record.Digest{}, 0, false
+	return false, false
 }
 
 func (s *stage) say(later int, v record.Validator, records record.Records) {
@@ -405,7 +405,7 @@ func (s *stage) behave(v record.Validator, c conduct) {
 
 // openIn returns the record of every open question. Those in memory come first.
 func openIn(h *hall.Hall) []*certificate.Question {
-	return slices.AppendSeq(slices.Collect(h.InMemory), h.Shelved(h.Now().Height, record.QuestionID{}))
+	return slices.AppendSeq(slices.Collect(h.InMemory), h.AllShelved())
 }
 
 func snapshotOf(h *hall.Hall) []byte { return bytes.Join(slices.Collect(h.Freeze()), nil) }

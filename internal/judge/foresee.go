@@ -50,9 +50,15 @@ type Renumbering struct{ From, To record.HearingID }
 //
 // If the call never comes, the loss is one reading of each stage of a question, which ends after [foresightLife]. A model
 // with a queue would finish no sooner for an early start, so it gets none.
+//
+// A foreseen duty to reveal is done at once. The seat is remembered until the hall closes or releases it.
 func (j *Judge) OnForeseen(now time.Time, duties []kernel.Duty) {
 	j.now = now
 	for _, duty := range duties {
+		if duty.Kind == kernel.Reveal {
+			j.reveal(duty, j.groundsBehind(duty))
+			continue
+		}
 		stage := appeal{duty.Asker.ID, duty.Stage}
 		isCalled := j.byHearing[duty.Hearing] != nil || j.spoken.Contains(duty.Hearing)
 		if duty.Kind != kernel.Sit || duty.Offered != nil || isCalled || j.crowded() || j.foreseen.Contains(stage) {

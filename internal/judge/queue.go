@@ -37,6 +37,10 @@ func (j *job) state() *job { return j }
 
 func (j *job) over() bool { return j.phase == done || j.phase == failed }
 
+func (j *job) isWanted() bool {
+	return slices.ContainsFunc(j.waiting, func(t *task) bool { return !t.done })
+}
+
 // A queue starts jobs, up to a limit. The application with the fewest running goes next, and of equals
 // the one that has waited longest. The hall's limit on open questions bounds it, and long before that [Judge.Hogs] does.
 type queue[J interface{ state() *job }] struct {
@@ -148,7 +152,7 @@ func (q *queue[J]) welcome(t *task, guest string) {
 
 // before orders tasks alike at every validator, so that hearings end one by one, and not all late.
 func (t *task) before(other *task) bool {
-	return cmp.Or(cmp.Compare(t.turn(), other.turn()), cmp.Compare(t.Asker.Asked.Clock, other.Asker.Asked.Clock), cmp.Compare(t.Hearing, other.Hearing)) < 0
+	return cmp.Or(cmp.Compare(t.place(), other.place()), cmp.Compare(t.Asker.Asked.Clock, other.Asker.Asked.Clock), cmp.Compare(t.Hearing, other.Hearing)) < 0
 }
 
 // turn is the height at which the hall let a task's hearing be under way. Only so many are at once, so those
@@ -189,7 +193,7 @@ func (q *queue[J]) start(now time.Time) (started []J) {
 			q.running, q.queued = q.running+1, q.queued-1
 			l.running, l.started, l.servedAt = l.running+1, l.started+1, now
 			started = append(started, next.work)
-		case !slices.ContainsFunc(j.waiting, func(t *task) bool { return !t.done }):
+		case !j.isWanted():
 			j.phase, j.waiting = idle, nil
 			q.queued--
 		}
@@ -269,4 +273,11 @@ func (q *queue[J]) wake(now time.Time) {
 		}
 		return rested
 	})
+}
+
+func (t *task) place() uint64 {
+	if t.Urgent || t.Offered != nil {
+		return t.turn()
+	}
+	return t.turn() + uint64(kHead)
 }

@@ -2,6 +2,7 @@ package judge_test
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -53,6 +54,8 @@ type stage struct {
 	fetches []*judge.Fetch
 	calls   map[time.Duration][]*judge.Call // by when they are answered
 
+	cancelled []*judge.Call // that end in the next step
+
 	terms   *contract.Terms
 	matters map[record.HearingID]*kernel.Matter
 	logged  map[record.HearingID]record.Commit // the first on each
@@ -77,7 +80,7 @@ func newStage(template string, slots int) *stage {
 func (s *stage) restart() {
 	recall := func(_ record.HearingID, c record.Commitment) *judge.Grounds { return s.disk[c] }
 	s.judge = judge.New(judge.Config{Self: self, Secret: secret, Slots: s.slots, Recall: recall})
-	s.fetches, s.calls, s.wakeAt = nil, map[time.Duration][]*judge.Call{}, time.Time{}
+	s.fetches, s.cancelled, s.calls, s.wakeAt = nil, nil, map[time.Duration][]*judge.Call{}, time.Time{}
 	s.judge.OnTick(s.now())
 	if said := s.judge.Ready().Records.Health; !slices.Equal(said, []record.Health{{Slots: uint16(min(s.slots, 1<<16-1))}}) {
 		panic(fmt.Sprint("a judge should begin by saying how many slots it has, and said ", said))
@@ -122,7 +125,7 @@ func (s *stage) advance(d time.Duration) {
 }
 
 func (s *stage) take(work judge.Work) (more bool) {
-	var fetched, read []string
+	var fetched, read, cancelled []string
 	for _, f := range work.Fetches {
 		fetched, s.fetches = append(fetched, short(f.URL)), append(s.fetches, f)
 	}
@@ -135,11 +138,18 @@ func (s *stage) take(work judge.Work) (more bool) {
 		}
 		read, s.calls[due] = append(read, describe(c)), append(s.calls[due], c)
 	}
+	for _, c := range work.Cancels {
+		for due, calls := range s.calls {
+			s.calls[due] = slices.DeleteFunc(calls, func(other *judge.Call) bool { return other == c })
+		}
+		cancelled, s.cancelled = append(cancelled, describe(c)), append(s.cancelled, c)
+	}
 	for _, hearing := range work.Renumbered {
 		s.printf("h%d takes over the bill of a foreseen hearing", hearing.To)
 	}
 	s.list("fetch", fetched)
 	s.list("ask", read)
+	s.list("cancel", cancelled)
 	for _, g := range work.Grounds {
 		s.disk[g.Commitment] = g
 	}
@@ -230,6 +240,10 @@ func (s *stage) deliver() {
 		reply, err := s.think(c)
 		s.judge.OnAnswered(s.now(), c, reply, err)
 	}
+	for _, c := range s.cancelled {
+		s.judge.OnAnswered(s.now(), c, judge.Reply{}, context.Canceled)
+	}
+	s.cancelled = nil
 	delete(s.calls, s.clock)
 	if !s.wakeAt.IsZero() && !s.wakeAt.After(s.now()) {
 		s.judge.OnTick(s.now())

@@ -198,9 +198,9 @@ func (j *Judge) firstReply(t *task, q *query) *Call {
 		return q.first
 	}
 	c := j.nth(t, q, 0)
-	j.calls.await(t, c)
+	j.awaitCall(t, c)
 	for n := 1; !c.over() && n < j.racers(t, q); n++ {
-		j.calls.await(t, j.nth(t, q, n))
+		j.awaitCall(t, j.nth(t, q, n))
 	}
 	for _, raced := range q.calls {
 		if raced != nil && raced.phase == done {
@@ -214,6 +214,10 @@ func (j *Judge) firstReply(t *task, q *query) *Call {
 // racers returns how many times.
 func (j *Judge) racers(t *task, q *query) int {
 	switch {
+	case q.form.Reads():
+		return 2
+	case kHotText > 0 && t.Urgent && !t.Thrifty && len(q.form.Judgment.Proposed) <= record.MaxWording:
+		return kHotText
 	case t.Thrifty, len(q.form.Judgment.Proposed) > record.MaxWording, j.crowded():
 		return 1
 	case t.Appeal:

@@ -16,6 +16,12 @@ type folder struct {
 	others  map[uint64]*Question
 
 	room docket
+
+	onShelf    *docket // a copy of its docket there, or nil if it has none,
+	knowsShelf bool    // if that was read ahead
+
+	pages    []byte // its row in the [pagesTable],
+	hasPages bool   // once that has been read
 }
 
 // peekFolder returns a contract's folder, or else an empty one that is good only for looking.

@@ -7,6 +7,12 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
+// IsPassedOver reports whether the draw of a question's next appeal is known, and gives none of the first so many seats to a validator that this kernel serves.
+func (k *Kernel) IsPassedOver(id record.QuestionID, seats int) bool {
+	draw, known := k.NextDraw(id)
+	return known && !slices.ContainsFunc(k.Roster().AppendOrder(make([]record.Validator, 0, seats), draw, seats), k.host.Serves)
+}
+
 // Foresee returns the hearing that an appeal would have if it were filed now, or nil if its draw is not known. The hearing has no
 // number, and a copy of the question waits on it. Nothing changes, since nodes hear of an appeal at different moments, or not at all.
 func (k *Kernel) Foresee(id record.QuestionID, a certificate.Appeal, payer string) *Hearing {

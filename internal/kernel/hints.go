@@ -68,3 +68,6 @@ func (k *Kernel) Parent(h *Hearing) *Hearing {
 	}
 	return nil
 }
+
+// ParentSeats returns how many seats had been called on the subject, when this hearing on its wordings was.
+func (h *Hearing) ParentSeats() int { return len(h.is.Origin.Parent.Seats) }

@@ -57,6 +57,7 @@ func (k *Kernel) LoadQuestion(r *certificate.Question, size int, was *stream.Que
 		d.Due = k.is.Now.Clock
 		k.shelveDocket(q.folder)
 	}
+	k.writeSums()
 	k.stirred, k.thinned = nil, nil
 }
 

@@ -39,6 +39,16 @@ func (k *View) recalledBy(q *Question) []Recalled {
 	return nil
 }
 
+// pagesOf returns the row of a question's contract in the [pagesTable]. The question must be in memory.
+func (k *Kernel) pagesOf(q *Question) []byte {
+	f := q.folder
+	if !f.hasPages {
+		k.sought = q.appendKey(k.sought[:0], pagesTable)
+		f.pages, f.hasPages = k.host.Shelf.Get(k.sought), true
+	}
+	return f.pages
+}
+
 // sourcesOf returns those of a subject's sources that are among some marks.
 func sourcesOf(subject *contract.Subject, marks []byte) (sources record.Sources) {
 	owned := subject.Marks[:]
@@ -61,8 +71,7 @@ func (k *Kernel) recall(q *Question, subject *contract.Subject) {
 	if q.is.Record.Limits.Check {
 		return
 	}
-	k.sought = q.appendKey(k.sought[:0], pagesTable)
-	q.is.Known = sourcesOf(subject, k.host.Shelf.Get(k.sought))
+	q.is.Known = sourcesOf(subject, k.pagesOf(q))
 	if t := q.asked.Template(); !t.TakesLinks() && !t.HasPrimary() {
 		return
 	}
@@ -101,13 +110,12 @@ func (q *Question) payerWon() bool {
 	return won > 0 && q.is.Record.Appeals[won-1].Side == certificate.Payer
 }
 
-// memorisePages notes the named pages that a round has read, and forgets those that it has waited for in vain.
+// memorisePages notes the named pages that a round has read, as [Hearing.read] gives them, and forgets those that it has waited for in vain.
 // Two liars can leave that in doubt in a small count. A page is then kept unless the round found only silence: one that they made up costs a wait at most.
-func (k *Kernel) memorisePages(q *Question, h *Hearing, r *certificate.Round) {
+func (k *Kernel) memorisePages(q *Question, h *Hearing, r *certificate.Round, maybe, read record.Sources) {
 	if q.is.Record.Limits.Check {
 		return
 	}
-	maybe, read := h.read(r.Count.Sure)
 	if maybe&^read&^q.is.Known != 0 && h.foundReports(r) {
 		read = maybe
 	}
@@ -119,8 +127,7 @@ func (k *Kernel) memorisePages(q *Question, h *Hearing, r *certificate.Round) {
 		return
 	}
 	subject, _ := q.asked.Subject() // It has one.
-	key := q.keyIn(pagesTable)
-	before := k.host.Shelf.Get(key)
+	key, before := q.keyIn(pagesTable), k.pagesOf(q)
 	marks := make([]byte, 0, len(before)+markBytes*bits.OnesCount16(uint16(read)))
 	for source := range subject.Marks {
 		if read.Has(source) {
@@ -138,7 +145,7 @@ func (k *Kernel) memorisePages(q *Question, h *Hearing, r *certificate.Round) {
 			marks = append(marks, mark...)
 		}
 	}
-	if len(marks) == 0 {
+	if q.folder.pages = marks; len(marks) == 0 {
 		k.host.Shelf.Delete(key)
 	} else {
 		k.host.Shelf.Put(key, marks)

@@ -12,7 +12,7 @@ type spare[T any] []*T
 
 const mostSpare = 1 << 12
 
-// take returns one as it was given, or else a zero one.
+// take returns one as it was given, or else a zero one. Whoever gives one clears it first.
 func (s *spare[T]) take() (thing *T) {
 	last := len(*s) - 1
 	if last < 0 {
@@ -33,15 +33,15 @@ func (s *spare[T]) give(thing *T) {
 
 // recycleHearings takes back all that the hearings had which left in the last block. Nobody may keep one for longer.
 func (k *Kernel) recycleHearings() {
-	clear(k.spareHearings) // Those that were not needed still refer to their questions and votes.
-	k.spareHearings = k.spareHearings[:0]
 	for i, h := range k.left {
 		ahead(k.left, i).fetchSelf()
 		k.slabs.release(h)
 		h.unrevealed = nil
 		k.slots.release(h.slot)
 		h.releaseVotesRoom()
-		if !h.touched {
+		if long := h.long.emptied(); !h.touched {
+			*h = Hearing{}
+			h.long = long
 			k.spareHearings.give(h)
 		}
 	}
@@ -72,7 +72,6 @@ var votesRooms = sync.Pool{New: func() any { return new(votesRoom) }}
 func (h *Hearing) roomForVotes() *votesRoom {
 	if h.votesRoom == nil {
 		h.votesRoom = votesRooms.Get().(*votesRoom)
-		*h.votesRoom = votesRoom{}
 	}
 	return h.votesRoom
 }

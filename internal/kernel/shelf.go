@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/shelving"
 )
@@ -14,8 +15,9 @@ import (
 // them, and in a table that sorts last, where it expects large values.
 const (
 	questionTable = "qq" // address → question
-	idTable       = "ki" // id → the height in its address
-	placeTable    = "kp" // contract, position, and the address if that is 0 → address
+	idTable       = "ki" // id → what comes before that in its address
+	placeTable    = "kp" // contract, position, and the address if that is 0 → [placed]
+	heldKeyTable  = "kk" // a hash of the idempotency key of a holder's question, its id → nothing
 	docketTable   = "kd" // contract → docket
 	timerTable    = "kt" // due, contract → nothing
 	hearingTable  = "qh" // id → parked hearing
@@ -31,17 +33,25 @@ const (
 	nearPlaces = 4096
 )
 
-func (q *Question) stub() Stub {
-	return Stub{q.is.Record.ID, q.is.Record.Asked.Height, q.is.Record.Position}
+// address puts the newest questions first. It has the height of asking, the tag of the class, and the id.
+func (s Stub) address() []byte {
+	return append(append(binary.BigEndian.AppendUint64(make([]byte, 0, addressBytes+binary.MaxVarintLen64), ^s.Asked), s.class[:]...), s.ID[:]...)
 }
 
-// address puts the newest questions first.
-func (s Stub) address() []byte { return append(record.Number(^s.Asked), s.ID[:]...) }
+const (
+	idAt         = 8 + len(classTag{})
+	addressBytes = idAt + len(record.QuestionID{})
+)
 
 func questionKey(address []byte) []byte { return append([]byte(questionTable), address...) }
 func idKey(id record.QuestionID) []byte { return append([]byte(idTable), id[:]...) }
 func hearingKey(id record.HearingID) []byte {
 	return append([]byte(hearingTable), record.Number(id)...)
+}
+
+func heldKeyPrefix(key string) []byte {
+	digest := record.Hash("key", []byte(key))
+	return append([]byte(heldKeyTable), digest[:8]...)
 }
 
 func placesOf(contract string) []byte { return append([]byte(placeTable+contract), 0) }
@@ -59,8 +69,8 @@ func (k *View) peek(id record.QuestionID) *Question {
 	if q := k.questions[id]; q != nil || k.is.Census.Shelved == 0 {
 		return q
 	}
-	if height := k.host.Shelf.Get(idKey(id)); height != nil {
-		return k.read(slices.Concat(height, id[:]))
+	if start := k.host.Shelf.Get(idKey(id)); start != nil {
+		return k.read(slices.Concat(start, id[:]))
 	}
 	return nil
 }
@@ -69,10 +79,33 @@ func (k *View) peekAt(f *folder, position uint64) *Question {
 	if q := f.at(position); q != nil || k.is.Census.Shelved == 0 {
 		return q
 	}
-	if address := k.host.Shelf.Get(Stub{Position: position}.placeKey(f.contract)); address != nil {
+	if address := k.placedAt(f.contract, position).address; address != nil {
 		return k.read(address)
 	}
 	return nil
+}
+
+// A placed is what the table of places has of a question. It is zero if the shelf has none at that place.
+type placed struct {
+	address []byte
+	until   certificate.Clock // when its last window ends, or 0 unless it is accepted and not under appeal
+}
+
+func (q *Question) appendPlaced(address []byte) []byte {
+	r := &q.is.Record
+	if r.Status != certificate.Accepted || r.Disputed() {
+		return address
+	}
+	return binary.AppendUvarint(address, uint64(r.LatestWindow().Clock+r.Limits.Window))
+}
+
+func (k *View) placedAt(contract string, position uint64) placed {
+	row := k.host.Shelf.Get(Stub{Position: position}.placeKey(contract))
+	if row == nil {
+		return placed{}
+	}
+	until, _ := binary.Uvarint(row[addressBytes:])
+	return placed{row[:addressBytes], certificate.Clock(until)}
 }
 
 func (k *View) read(address []byte) *Question {
@@ -85,12 +118,19 @@ func (k *Kernel) load(q *Question) {
 	if q.inMemory {
 		return
 	}
-	k.host.Shelf.Delete(questionKey(q.stub().address()))
+	k.forgetPlace(q)
+	stub := k.countOnShelf(q, -1)
+	k.host.Shelf.Delete(questionKey(stub.address()))
 	k.host.Shelf.Delete(idKey(r.ID))
-	k.host.Shelf.Delete(q.stub().placeKey(r.Contract))
-	k.is.Census.Shelved--
+	k.host.Shelf.Delete(stub.placeKey(r.Contract))
+	if record.IsHolder(r.Submission.App) {
+		k.host.Shelf.Delete(append(heldKeyPrefix(r.Submission.Key), r.ID[:]...))
+	}
 	k.host.Books.Load(r, q.is.Size)
-	k.remember(q)
+	if q.asked == nil { // It was not read ahead.
+		q.asked = k.host.Books.Case(r)
+	}
+	k.lodge(q)
 }
 
 func (k *Kernel) remember(q *Question) {
@@ -110,10 +150,13 @@ func (k *Kernel) rest(q *Question) {
 
 func (k *Kernel) shelveQuestion(q *Question) {
 	r := &q.is.Record
-	address := q.stub().address()
+	stub := k.countOnShelf(q, +1)
+	address := stub.address()
 	k.host.Shelf.Put(questionKey(address), record.Encode(&q.is))
-	k.host.Shelf.Put(idKey(r.ID), address[:8])
-	k.host.Shelf.Put(q.stub().placeKey(r.Contract), address)
+	k.host.Shelf.Put(idKey(r.ID), address[:idAt])
+	k.host.Shelf.Put(stub.placeKey(r.Contract), q.appendPlaced(address))
+	if record.IsHolder(r.Submission.App) {
+		k.host.Shelf.Put(append(heldKeyPrefix(r.Submission.Key), r.ID[:]...), []byte{1})
+	}
 	k.stirred = append(k.stirred, q.folder)
-	k.is.Census.Shelved++
 }

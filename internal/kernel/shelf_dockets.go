@@ -32,6 +32,7 @@ func (k *Kernel) loadDocket(f *folder) *docket {
 	if d == f.docket {
 		return d
 	}
+	k.forgetDocket(f)
 	k.host.Shelf.Delete(docketKey(f.contract))
 	f.setDocket(*d)
 	k.is.ShelvedDockets--
@@ -93,17 +94,22 @@ func (k *Kernel) loadDue() {
 	if k.is.ShelvedDockets == 0 {
 		return
 	}
-	var contracts []string
-	end := timerKey(k.is.Now.Clock+1, "")
+	for _, contract := range k.dueNow() {
+		if d := k.readAhead.byContract[contract]; d == nil || d.docket != nil {
+			k.loadDocket(k.openFolder(contract))
+		}
+	}
+}
+
+func (k *View) dueOnShelf(clock certificate.Clock) (contracts []string) {
+	end := timerKey(clock+1, "")
 	for key := range k.host.Shelf.From([]byte(timerTable)) {
 		if len(contracts) == mostTakenUp || bytes.Compare(key, end) >= 0 {
 			break
 		}
 		contracts = append(contracts, string(key[len(end):]))
 	}
-	for _, contract := range contracts {
-		k.loadDocket(k.openFolder(contract))
-	}
+	return contracts
 }
 
 // restDockets ends a block. Of the dockets that it has stirred, those whose heads are not in memory go on the shelf.
@@ -144,6 +150,7 @@ func (k *Kernel) noteStall(f *folder, d *docket, headless bool) {
 func (d *docket) nears(position uint64) bool { return !d.Stalled && position-d.Head <= nearPlaces }
 
 func (k *Kernel) shelveDocket(f *folder) {
+	k.forgetDocket(f)
 	k.host.Shelf.Put(docketKey(f.contract), record.Encode(f.docket))
 	if due := f.docket.Due; due > 0 {
 		k.host.Shelf.Put(timerKey(due, f.contract), []byte{1})

@@ -150,7 +150,7 @@ func (k *Kernel) shelve(h *Hearing) {
 	for h.Seats() > 0 && h.steps[h.Seats()-1].stage == Called {
 		h.dropSeat()
 	}
-	k.host.Shelf.Put(hearingKey(h.ID()), new(k.save(h)).appendTo(nil, new(certificate.Question)))
+	k.host.Shelf.Put(hearingKey(h.ID()), k.saver.append(nil, h, nil))
 }
 
 // tickets returns those of a hearing's questions, and the [stay.Ticket] of each.

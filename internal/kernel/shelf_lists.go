@@ -18,19 +18,24 @@ type Stub struct {
 	ID       record.QuestionID
 	Asked    uint64 // the height
 	Position uint64
+	class    classTag
 }
 
-// Shelved yields the questions on the shelf from a height down, and those of one height in order of id.
-// It begins with the given id, or the next. Watches' checks are among them.
-func (k *View) Shelved(height uint64, from record.QuestionID) iter.Seq[*certificate.Question] {
+// AllShelved yields the questions on the shelf, the newest first. Watches' checks are among them.
+func (k *View) AllShelved() iter.Seq[*certificate.Question] {
 	read := func(_, value []byte) *certificate.Question { return &shelving.Decode[questionState](value).Record }
-	return shelving.List(k.host.Shelf, []byte(questionTable), Stub{ID: from, Asked: height}.address(), read)
+	return shelving.List(k.host.Shelf, []byte(questionTable), nil, read)
 }
 
 // ShelvedIDs yields the ids on the shelf that begin with some bytes, in order.
 func (k *View) ShelvedIDs(start []byte) iter.Seq[record.QuestionID] {
 	read := func(rest, _ []byte) record.QuestionID { return record.QuestionID(slices.Concat(start, rest)) }
 	return shelving.List(k.host.Shelf, append([]byte(idTable), start...), nil, read)
+}
+
+// ShelvedUnder yields the ids of the questions on the shelf that holders have asked under an idempotency key. Anyone else's id follows from its name.
+func (k *View) ShelvedUnder(key string) iter.Seq[record.QuestionID] {
+	return shelving.List(k.host.Shelf, heldKeyPrefix(key), nil, func(id, _ []byte) record.QuestionID { return record.QuestionID(id) })
 }
 
 // ShelvedOn yields one contract's questions on the shelf, from one on: those that have no
@@ -42,7 +47,7 @@ func (k *View) ShelvedOn(contract string, from Stub) iter.Seq[Stub] {
 		start = from.placeKey(contract)[len(prefix):]
 	}
 	return shelving.List(k.host.Shelf, prefix, start, func(position, address []byte) Stub {
-		return Stub{record.QuestionID(address[8:]), ^binary.BigEndian.Uint64(address), binary.BigEndian.Uint64(position)}
+		return Stub{record.QuestionID(address[idAt:addressBytes]), ^binary.BigEndian.Uint64(address), binary.BigEndian.Uint64(position), classTag(address[8:])}
 	})
 }
 

@@ -18,38 +18,46 @@ type preamble struct {
 	Questions, Hearings int
 }
 
-// Freeze returns all that is in memory, in pieces. Every node gets the same bytes at the
-// same height. It only copies what later blocks could change: the encoding, which
-// takes far longer, is done as the pieces are read, and may run beside the kernel.
-func (k *Kernel) Freeze() iter.Seq[[]byte] {
+// Freeze returns all that is in memory, in pieces. Every node gets the same bytes at the same height, and stands still for
+// this at the same block. So the workers share it, and questions are only copied. Those take far longer to encode,
+// which is done as the pieces are read, and may run beside the kernel. A hearing costs as little to encode as to copy.
+func (k *Kernel) Freeze(workers Workers) iter.Seq[[]byte] {
 	live := k.Hearings()
 	first := preamble{State: k.is, Questions: len(k.questions), Hearings: len(live)}
 	first.State.Keyed, first.State.Turns = slices.Clone(k.is.Keyed), slices.Clone(k.is.Turns)
 	first.State.Lines, first.State.Leads = maps.Clone(k.is.Lines), append([]lead{}, k.is.Leads...)
-	dockets, questions, hearings := k.copyDockets(), k.copyQuestions(), k.saveAll(live)
+	var dockets []contractsDocket
+	var questions [][]questionState
+	var hearings [][]byte
+	workers.Do(
+		func() { hearings = inParts(workers, live, encodeHearings) },
+		func() { questions = inParts(workers, k.allQuestions(), copyQuestions) },
+		func() { dockets = k.copyDockets() },
+	)
 	return func(yield func([]byte) bool) {
 		first.State.Dockets = make(map[string]*docket, len(dockets))
 		for i := range dockets {
 			first.State.Dockets[dockets[i].contract] = &dockets[i].docket
 		}
-		byID := make([]*questionState, len(questions))
-		for i := range questions {
-			byID[i] = &questions[i]
+		if yield(record.Encode(&first)) && encodeQuestions(questions, yield) {
+			slices.Values(hearings)(yield)
 		}
-		slices.SortFunc(byID, func(a, b *questionState) int { return bytes.Compare(a.Record.ID[:], b.Record.ID[:]) })
-		var records certificate.Series
-		var rest questionState
-		appendQuestion := func(to []byte, q **questionState) []byte {
-			rest = **q
-			rest.Record = certificate.Question{}
-			return records.Append(record.AppendEncoded(to, &rest), &(*q).Record)
-		}
-		appendHearing := func(to []byte, h *savedHearing) []byte { return h.appendTo(to, &rest.Record) }
-		_ = yield(record.Encode(&first)) && record.AppendEach(byID, appendQuestion, yield) && record.AppendEach(hearings, appendHearing, yield)
 	}
 }
 
-// Every node stands still for these three at the same block. All that they copy has long left the caches, so they fetch it ahead.
+// Do does some jobs of different kinds.
+func (workers Workers) Do(jobs ...func()) { workers(len(jobs), func(job int) { jobs[job]() }) }
+
+// inParts returns what do makes of each part of a list, in order. A part is small enough to stay in its core's cache.
+func inParts[T, Made any](workers Workers, all []T, do func(part []T) Made) []Made {
+	const inAPart = 256
+	parts := slices.Collect(slices.Chunk(all, inAPart))
+	made := make([]Made, len(parts))
+	workers(len(parts), func(i int) { made[i] = do(parts[i]) })
+	return made
+}
+
+// All that is copied here has long left the caches, so it is fetched ahead.
 
 type contractsDocket struct {
 	contract string
@@ -69,30 +77,52 @@ func (k *Kernel) copyDockets() []contractsDocket {
 	return copies
 }
 
-func (k *Kernel) copyQuestions() []questionState {
-	all := slices.AppendSeq(make([]*Question, 0, len(k.questions)), maps.Values(k.questions))
-	copies := make([]questionState, len(all))
-	prefetch.Each(len(all),
-		func(i int) { prefetch.Value(all[i]) },
+func (k *Kernel) allQuestions() []*Question {
+	return slices.AppendSeq(make([]*Question, 0, len(k.questions)), maps.Values(k.questions))
+}
+
+func copyQuestions(part []*Question) []questionState {
+	copies := make([]questionState, len(part))
+	prefetch.Each(len(part),
+		func(i int) { prefetch.Value(part[i]) },
 		func(i int) {
-			copies[i] = all[i].is
+			copies[i] = part[i].is
 			copies[i].Record.Appeals = slices.Clone(copies[i].Record.Appeals)
 		})
 	return copies
 }
 
-func (k *Kernel) saveAll(live []*Hearing) []savedHearing {
-	saved := make([]savedHearing, len(live))
-	prefetch.Each(len(live),
-		func(i int) { prefetch.Value(live[i]) },
-		func(i int) { live[i].fetchSaved() },
-		func(i int) {
-			saved[i] = k.save(live[i])
-			for _, q := range live[i].waiting {
-				saved[i].Waiting = append(saved[i].Waiting, q.is.Record.ID)
-			}
-		})
-	return saved
+// encodeQuestions yields them in the order of their ids, and reports whether yield wants more.
+func encodeQuestions(parts [][]questionState, yield func([]byte) bool) bool {
+	type listed struct {
+		id       record.QuestionID // here, so that sorting reads no question
+		question *questionState
+	}
+	var byID []listed
+	for _, part := range parts {
+		for i := range part {
+			byID = append(byID, listed{part[i].Record.ID, &part[i]})
+		}
+	}
+	slices.SortFunc(byID, func(a, b listed) int { return bytes.Compare(a.id[:], b.id[:]) })
+	var records certificate.Series
+	var rest questionState
+	return record.AppendEach(byID, func(to []byte, l *listed) []byte {
+		rest = *l.question
+		rest.Record = certificate.Question{}
+		return records.Append(record.AppendEncoded(to, &rest), &l.question.Record)
+	}, yield)
+}
+
+func encodeHearings(part []*Hearing) []byte {
+	var saver hearingSaver
+	return record.Gather(func(encoded []byte) []byte {
+		prefetch.Each(len(part),
+			func(i int) { prefetch.Value(part[i]) },
+			func(i int) { part[i].fetchSaved() },
+			func(i int) { encoded = saver.append(encoded, part[i], part[i].waiting) })
+		return encoded
+	})
 }
 
 // Restore returns the kernel that a snapshot starts with, and what follows it. The

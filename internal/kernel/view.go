@@ -233,7 +233,7 @@ func (h *Hearing) Strays() ballot.Set {
 			kinds, answers, weights = append(kinds, len(answers)), append(answers, h.answer(vote)), append(weights, 0)
 		}
 	}
-	if len(answers) < 2 || len(answers) == 2 && c.Alike(answers[0], answers[1]) && c.Alike(answers[1], answers[0]) { // Then it does not matter which is the median.
+	if allAlike(c, answers) { // Then it does not matter which is the median.
 		return nil
 	}
 	for seat := range r.Seats {
@@ -246,6 +246,17 @@ func (h *Hearing) Strays() ballot.Set {
 		strays = append(strays, i != median && !c.Alike(answers[median], answers[i]))
 	}
 	return ballot.SetOf(len(r.Seats), func(seat int) bool { return h.voteOf(seat) >= 0 && strays[kinds[h.voteOf(seat)]] })
+}
+
+// allAlike reports whether there are only a few answers, and each is within the tolerance of every other.
+func allAlike(c *contract.Case, answers []contract.Answer) bool {
+	const few = 5
+	for i, a := range answers {
+		if len(answers) > few || slices.ContainsFunc(answers[:i], func(b contract.Answer) bool { return !c.Alike(a, b) || !c.Alike(b, a) }) {
+			return false
+		}
+	}
+	return true
 }
 
 func (h *Hearing) straysOnText() ballot.Set {

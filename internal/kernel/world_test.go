@@ -149,7 +149,7 @@ func (w *world) host() kernel.Host {
 	return kernel.Host{Books: w, Shelf: w.shelf, Serves: func(record.Validator) bool { return true }}
 }
 
-func (w *world) snapshot() []byte { return bytes.Join(slices.Collect(w.k.Freeze()), nil) }
+func (w *world) snapshot() []byte { return bytes.Join(slices.Collect(w.k.Freeze(kernel.InTurn)), nil) }
 
 // fork returns a world that has been restored from this one's snapshot.
 func (w *world) fork(snapshot []byte) *world {
@@ -262,6 +262,7 @@ func (w *world) Held(contract string) bool                             { return 
 func (w *world) AppealsPayer(app, _ string) string                     { return app }
 func (w *world) AppealsFew(_, _ string) bool                           { return true }
 func (w *world) NeedsMove(*certificate.Question) string                { return "" }
+func (w *world) Label(*certificate.Question) (_, _ string)             { return "", "" }
 func (w *world) Binding(*certificate.Question) record.Binding          { return record.Binding{} }
 func (w *world) Load(*certificate.Question, int)                       {}
 func (w *world) Payer(q *certificate.Question) string                  { return q.Contract }

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/sums"
 )
 
 // longSilence without a block means that a node is cut off, or the log has
@@ -98,6 +99,22 @@ func (b backend) Before(owner string, seq uint64, visit func(uint64, *record.Res
 	return b.replica.Before(owner, seq, visit)
 }
 
+func (b backend) Sums() *sums.View { return b.replica.Sums() }
+
+func (b backend) Among(seqs []uint64, visit func(uint64, *record.Result) bool) error {
+	return b.replica.Among(seqs, visit)
+}
+
+func (b backend) SeqsOfApp(app string, most int) ([]uint64, error) {
+	return b.replica.SeqsOfApp(app, most)
+}
+
+func (b backend) SeqsOnContract(contract string, most int) ([]uint64, error) {
+	return b.replica.SeqsOnContract(contract, most)
+}
+
+func (b backend) EndedBy(height uint64) (uint64, error) { return b.replica.EndedBy(height) }
+
 func (b backend) UneventfulUntil(app string, seq uint64) (uint64, error) {
 	return b.replica.UneventfulUntil(app, seq)
 }
@@ -126,7 +143,7 @@ func (b backend) SealAt(height uint64) (*seal.Proof, error) { return b.replica.S
 
 func (b backend) Health() api.Health {
 	hogs := b.desk.Hogs()
-	return api.Health{CaughtUp: b.caughtUp(), Unheard: b.outbox.Unheard() > longSilence, Overloaded: len(hogs) > 0, Hogs: hogs, Backlog: b.desk.Backlog(), Ended: b.replica.EndedCount(), Forgone: b.forgone.Load()}
+	return api.Health{CaughtUp: b.caughtUp(), LacksHistory: b.lacksHistory(), Unheard: b.outbox.Unheard() > longSilence, Overloaded: len(hogs) > 0, Hogs: hogs, Backlog: b.desk.Backlog(), Ended: b.replica.EndedCount(), Forgone: b.forgone.Load()}
 }
 
 // caughtUp is for people and load balancers. No promise rests on it.

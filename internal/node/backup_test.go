@@ -11,6 +11,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -198,4 +200,41 @@ func TestABackupOfANodeThatIsBehindLeavesTheEarlierOne(t *testing.T) {
 		return err == nil && reply.Close() == nil
 	})
 	refused("running on an image of its whole disk")
+}
+
+// Every disk is lost in the end, and the network goes on from the folder alone.
+func TestAFolderIsBroughtUpToDateAndRestores(t *testing.T) {
+	n, folder := start(t), t.TempDir()
+	v := n.Cluster.Nodes
+	parts := func() []string {
+		names, _ := filepath.Glob(filepath.Join(folder, "parts", "*.part"))
+		return names
+	}
+	n.ask(5)
+	n.agree(1)
+	n.must(n.backUp(1, folder))
+	first := parts()
+	n.ask(5)
+	n.agree(1)
+	n.checkpointed(1)
+	n.must(n.backUp(1, folder))
+	kept := slices.DeleteFunc(parts(), func(name string) bool { return !slices.Contains(first, name) })
+	if len(kept) < 2 {
+		t.Fatalf("of the parts %v, it kept only %v", first, kept)
+	}
+
+	n.Cluster.Stop()
+	n.must(errors.Join(os.Remove(kept[0]), n.backUp(1, folder)))
+	segments, _ := filepath.Glob(filepath.Join(v[1].Home.StoreDir(), "segments", "results-*-1.seg"))
+	n.must(os.Remove(segments[0]))
+	if err := n.backUp(1, folder); err == nil || !strings.Contains(err.Error(), "is missing") {
+		t.Errorf("with its oldest segment gone, a backup gave %v", err)
+	}
+	for _, each := range v {
+		n.must(errors.Join(each.Wipe(), os.Remove(each.Home.MarkFile())))
+	}
+	n.command("restore", folder, "--dir", v[1].Home.Dir)
+	n.must(n.recover("--accept-loss"))
+	n.startAll()
+	n.agree(0, 1, 2, 3)
 }

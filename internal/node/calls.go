@@ -18,6 +18,8 @@ const (
 	callCompare  = "compare"
 	callKeeper   = "keeper"
 	callReport   = "report"
+
+	callTranscripts = "transcripts"
 )
 
 // answerCall serves a link that a peer opened.
@@ -29,6 +31,8 @@ func (n *node) answerCall(peer *mesh.Link) {
 		n.donate(peer)
 	case string(purpose) == callReport:
 		n.giveReport(peer)
+	case string(purpose) == callTranscripts && n.donor.Load() != nil:
+		n.transcripts.Serve(peer.Context(), peer)
 	case string(purpose) == callKeeper && n.working.Load() != nil:
 		n.keeper.Serve(peer.Context(), peer)
 	case string(purpose) == callCompare && n.donor.Load() != nil && n.comparisons.allow(peer.Member): // It has a donor once it has its log.

@@ -75,7 +75,7 @@ type soak struct {
 }
 
 func startSoak(t *testing.T) *soak {
-	n := &network{T: t, ctx: t.Context(), results: map[string]*client.Question{}}
+	n := &network{TB: t, ctx: t.Context(), results: map[string]*client.Question{}}
 	n.options = dev.Options{Dir: t.TempDir(), Validators: 4, AppealWindow: 2 * time.Second, CheckpointEvery: 2 * time.Second}
 	n.up()
 	s := &soak{network: n, random: rand.New(rand.NewPCG(*changeSeed, 7)), like: n.Cluster.Nodes[0].Home, ever: slices.Clone(n.Cluster.Nodes)}

@@ -21,12 +21,13 @@ import (
 func (n *node) serveCommands(ctx context.Context) error {
 	defer n.backingUp.Lock() // for good, since the databases are about to be closed
 	return control.Serve(ctx, n.home, map[string]control.Handler{
-		control.Backup: takingBackups(n.backUp),
-		control.HandIn: control.JSON(n.handIn),
-		control.Vote:   control.JSON(n.voteForOrder),
-		control.Orders: control.JSON(n.orders),
-		control.Vouch:  control.JSON(func(_ context.Context, none struct{}) (struct{}, error) { return none, n.log.Vouch() }),
-		control.Rules:  control.JSON(func(context.Context, struct{}) (int, error) { return epoch.Version, nil }),
+		control.Backup:    takingBackups(n.backUp),
+		control.HandIn:    control.JSON(n.handIn),
+		control.Vote:      control.JSON(n.voteForOrder),
+		control.Orders:    control.JSON(n.orders),
+		control.ListBills: control.JSON(n.bills),
+		control.Vouch:     control.JSON(func(_ context.Context, none struct{}) (struct{}, error) { return none, n.log.Vouch() }),
+		control.Rules:     control.JSON(func(context.Context, struct{}) (int, error) { return epoch.Version, nil }),
 	})
 }
 
@@ -37,7 +38,7 @@ func (n *node) serveHaltedCommands(ctx context.Context, reason error) error {
 		control.Backup: takingBackups(func(ctx context.Context, earlier custody.Earlier, w io.Writer) error {
 			return custody.BackUpHalted(ctx, n.home, earlier, w)
 		}),
-		control.HandIn: refuse, control.Vote: refuse, control.Orders: refuse, control.Vouch: refuse, control.Rules: refuse,
+		control.HandIn: refuse, control.Vote: refuse, control.Orders: refuse, control.Vouch: refuse, control.Rules: refuse, control.ListBills: refuse,
 	})
 }
 
@@ -73,7 +74,7 @@ func (n *node) backUp(ctx context.Context, earlier custody.Earlier, w io.Writer)
 	if err := n.copyTo(staged); err != nil {
 		return err
 	}
-	err := custody.BackUp(ctx, n.home, staged, had, w)
+	err := custody.BackUp(ctx, n.home, staged, had, earlier.Held, w)
 	if _, damaged := errors.AsType[*durable.Damage](err); damaged {
 		replace(n.suspicions, err)
 	}

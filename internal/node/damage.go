@@ -39,7 +39,7 @@ func (n *node) scrub(ctx context.Context) error {
 		return ctx.Err()
 	}
 	for pass := 0; ; pass++ {
-		if err := n.readAll(ctx, rest); err != nil {
+		if err := n.skim(ctx, rest); err != nil {
 			return err
 		}
 		n.metrics.scrubs.Inc()
@@ -54,11 +54,19 @@ func (n *node) scrub(ctx context.Context) error {
 	}
 }
 
-func (n *node) readAll(ctx context.Context, rest func(context.Context) error) error {
-	if err := n.replica.Scrub(ctx, rest); err != nil {
+func (n *node) skim(ctx context.Context, rest func(context.Context) error) error {
+	if err := n.replica.Skim(ctx, rest); err != nil {
 		return err
 	}
 	return n.log.Scrub(ctx, rest)
+}
+
+// readAll checks everything thoroughly, and at full speed.
+func (n *node) readAll(ctx context.Context) error {
+	if err := n.replica.Scrub(ctx, context.Context.Err); err != nil {
+		return err
+	}
+	return n.log.Scrub(ctx, context.Context.Err)
 }
 
 // followSuspicions reads all the data at once when a backup has met damage. That was in a copy, which proves nothing of the original.
@@ -69,7 +77,7 @@ func (n *node) followSuspicions(ctx context.Context) error {
 			n.logger.Warn("a backup has failed its check; reading all the data", "error", reason)
 			sleep(ctx, time.Second) // so that the operator is told why before the node starts over
 			n.store.Forget()
-			if err := n.readAll(ctx, context.Context.Err); err != nil {
+			if err := n.readAll(ctx); err != nil {
 				return err
 			}
 		case <-ctx.Done():
@@ -99,7 +107,7 @@ func startOver(ctx context.Context, logger *slog.Logger, damage *durable.Damage)
 
 // awaitRebuilt deletes the damaged data once the node has caught up without it, and has read all that replaces it.
 func (n *node) awaitRebuilt(ctx context.Context) error {
-	for !n.caughtUp() {
+	for !n.caughtUp() || n.lacksHistory() {
 		sleep(ctx, 100*time.Millisecond)
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -109,7 +117,7 @@ func (n *node) awaitRebuilt(ctx context.Context) error {
 	if custody.Copies(n.home) == 0 {
 		return nil
 	}
-	if err := n.readAll(ctx, context.Context.Err); err != nil {
+	if err := n.readAll(ctx); err != nil {
 		return err
 	}
 	if err := n.awaitRecords(ctx); err != nil {

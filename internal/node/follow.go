@@ -7,12 +7,17 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/judge/lookout"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/order"
 )
 
-// blocksAhead are inspected while the hall is busy with an earlier one.
-const blocksAhead = 2
+const (
+	// blocksAhead are inspected while the hall is busy with an earlier one.
+	blocksAhead = lookout.Reach
+	// inspectorLag is how far the inspector may be behind the log before it takes itself to be catching up.
+	inspectorLag = 2
+)
 
 // inspectBlocks reads the log from the checkpoint on.
 func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) error {
@@ -35,6 +40,7 @@ func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) 
 		if err != nil {
 			return err
 		}
+		n.lookAhead(block)
 		select {
 		case blocks <- block:
 		case <-ctx.Done():
@@ -58,7 +64,7 @@ func (n *node) isReplaying(head uint64) bool {
 func (n *node) isAtWork() bool { return n.leastSnapshot() == 0 && n.checkLag() == nil }
 
 func (n *node) inspect(raw order.Block) (*replica.Block, error) {
-	if n.log.Head() > raw.Height+blocksAhead {
+	if n.log.Head() > raw.Height+inspectorLag {
 		return n.replica.InspectLate(raw)
 	}
 	return n.replica.Inspect(raw), nil
@@ -75,6 +81,7 @@ func (n *node) previewBlocks(ctx context.Context, previews chan *replica.Block) 
 				block := n.replica.Preview(raw)
 				replace(previews, block)
 				n.onAppealsProposed(block)
+				block.Release()
 				n.metrics.previewSeconds.Observe(time.Since(began).Seconds())
 			}
 		case <-ctx.Done():
@@ -144,6 +151,7 @@ func (n *node) keep(d decided) error {
 	}
 	n.pace.Note(votesIn(block), d.took)
 	n.metrics.applied(block, applied, d.took+time.Since(began))
+	block.Release()
 	for _, v := range applied.Block.BadShares {
 		n.logger.Warn("false seal share", "from", v, "height", block.Height)
 	}

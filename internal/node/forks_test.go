@@ -20,10 +20,14 @@ import (
 
 // forge seals another receipt at a height, as thieves of most of the shares could.
 func (n *network) forge(height uint64) *client.Receipt {
-	h := n.Cluster.Nodes[0].Home
 	request := record.Hash("forged")
 	statement := record.Encode(record.Statement{Receipt: &request})
 	tree := seal.NewTree([]record.Digest{seal.Leaf(statement)})
+	return &client.Receipt{Request: request.String(), Proof: tree.Prove(height, n.sealOf(height, tree), 0, statement)}
+}
+
+func (n *network) sealOf(height uint64, tree *seal.Tree) seal.Signature {
+	h := n.Cluster.Nodes[0].Home
 	collector, err := seal.NewCollector(h.Network, h.Genesis.Seal)
 	n.must(err)
 	collector.Expect(height, tree.Root())
@@ -32,7 +36,7 @@ func (n *network) forge(height uint64) *client.Receipt {
 	}
 	seals, _, err := collector.Combine(height)
 	n.must(err)
-	return &client.Receipt{Request: request.String(), Proof: tree.Prove(height, seals[0].Signature, 0, statement)}
+	return seals[0].Signature
 }
 
 func (n *network) status(v int) client.NodeStatus { return n.Cluster.Nodes[v].Status(n.ctx) }
@@ -68,7 +72,7 @@ func TestAHaltedNodeCanBeBackedUp(t *testing.T) {
 
 	for _, later := range []order.End{{Height: 1 << 40}, {Recovered: 1, Height: 1}} {
 		var backup bytes.Buffer
-		n.must(errors.Join(v.Home.ArchiveThrough(&backup, "", later), os.WriteFile(file, backup.Bytes(), 0o600)))
+		n.must(errors.Join(v.Home.ArchiveThrough(&backup, "", later, nil), os.WriteFile(file, backup.Bytes(), 0o600)))
 		if err := n.backUp(0, file); err == nil || !strings.Contains(err.Error(), "older than that in the earlier backup") {
 			t.Errorf("over a backup that ends at %+v, it gave %v", later, err)
 		}

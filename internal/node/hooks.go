@@ -32,6 +32,8 @@ type Hooks struct {
 	Log func(*order.Config)
 	// Donors reorders the peers that are asked for a snapshot.
 	Donors func([]int)
+	// Donor adjusts what serves snapshots.
+	Donor func(*snapshot.Donor)
 	// Donate wraps the link on which a snapshot is served.
 	Donate func(snapshot.Link) snapshot.Link
 	// HTTP wraps the API.

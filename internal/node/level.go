@@ -16,7 +16,7 @@ import (
 const (
 	// mostPolled is the size of the largest network in which a node always asks the members.
 	mostPolled = 32
-	// In a larger one, it sends a nonce so often while it has readers, and asks the members once its level is so old.
+	// In a larger one, it sends a nonce so often while it has readers, and asks the members once none has come back for so long.
 	nonceInterval, staleLevel = 500 * time.Millisecond, 2 * time.Second
 
 	// However many readers wait, a node asks one member only so often: for each member of a small network, or in a large one.
@@ -32,6 +32,9 @@ func (b backend) SyncAsOf(ctx context.Context, moment time.Time) error {
 	}
 	frontier, isKnown := uint64(0), false
 	return b.level.await(ctx, moment, members, b.outbox.Fence, func(gap time.Duration) bool {
+		if members > mostPolled && b.replica.Height()+leastLag < b.log.Head() {
+			return false // It could not serve them yet, and a node that lags has no processor to spare.
+		}
 		// Peers that stand below the blocks that this node began with may have given those up.
 		if height, ok := b.log.Frontier(since, gap); ok && height+1 >= b.hadBlocks && (!isKnown || height < frontier) { // A liar may have been the first to answer.
 			frontier, isKnown = height, true
@@ -48,7 +51,8 @@ func (b backend) SyncAsOf(ctx context.Context, moment time.Time) error {
 type level struct {
 	mu     sync.Mutex
 	at     time.Time
-	fences []fence // on their way, oldest first
+	heard  time.Time // when it last rose, which is a whole trip through the log after that moment
+	fences []fence   // on their way, oldest first
 }
 
 // A fence is closed once the node has applied all that was ordered before a moment.
@@ -65,8 +69,8 @@ func (l *level) await(ctx context.Context, moment time.Time, members int, newFen
 		gap, patience, back = largePollGap, staleLevel, l.fenceAfter(moment, newFence)
 	}
 	for look := firstFrontierLook; ; look = min(2*look, slowestFrontierLook) {
-		at := l.get()
-		wait := patience - time.Since(at)
+		at, heard := l.get()
+		wait := patience - time.Since(heard)
 		if at.After(moment) || wait <= 0 && poll(gap) {
 			return nil
 		}
@@ -102,7 +106,7 @@ func (l *level) fenceAfter(moment time.Time, newFence func() <-chan struct{}) <-
 	return nil
 }
 
-func (l *level) get() time.Time {
+func (l *level) get() (at, heard time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.fences = slices.DeleteFunc(l.fences, func(f fence) bool {
@@ -114,7 +118,7 @@ func (l *level) get() time.Time {
 			return false
 		}
 	})
-	return l.at
+	return l.at, l.heard
 }
 
 func (l *level) advance(to time.Time) {
@@ -125,6 +129,9 @@ func (l *level) advance(to time.Time) {
 
 func (l *level) raise(to time.Time) {
 	if to.After(l.at) {
-		l.at = to
+		l.at, l.heard = to, time.Now()
+		if latest := to.Add(staleLevel); l.heard.After(latest) { // Nobody may have looked since it came.
+			l.heard = latest
+		}
 	}
 }

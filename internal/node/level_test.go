@@ -24,9 +24,13 @@ type steppingLog struct {
 const testStep = 300 * time.Millisecond
 
 func newSteppingLog(t *testing.T, members int) *steppingLog {
+	return newLogWithStep(t, members, testStep)
+}
+
+func newLogWithStep(t *testing.T, members int, step time.Duration) *steppingLog {
 	s := &steppingLog{members: members}
 	go func() {
-		for sleep(t.Context(), testStep); t.Context().Err() == nil; sleep(t.Context(), testStep) {
+		for sleep(t.Context(), step); t.Context().Err() == nil; sleep(t.Context(), step) {
 			s.mu.Lock()
 			if !s.halted {
 				if s.away != nil {
@@ -89,6 +93,23 @@ func TestReadersOfALargeNetworkPollNobodyWhileTheLogMoves(t *testing.T) {
 		}
 		if polls := s.polls.Load(); polls > 0 {
 			t.Errorf("it polled %d times", polls)
+		}
+	})
+}
+
+func TestReadersPollNobodyWhileNoncesComeBackFromAfar(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		s := newLogWithStep(t, 400, 1200*time.Millisecond)
+		var readers sync.WaitGroup
+		for i := range 200 {
+			if i == 50 {
+				s.polls.Store(0)
+			}
+			readers.Go(func() { _, _ = s.read(time.Now(), true) }) // The polls tell.
+			time.Sleep(100 * time.Millisecond)
+		}
+		if readers.Wait(); s.polls.Load() > 0 {
+			t.Errorf("they polled %d times", s.polls.Load())
 		}
 	})
 }

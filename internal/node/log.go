@@ -40,7 +40,7 @@ func (n *node) logConfig() (order.Config, error) {
 	cfg.Check, cfg.Serve, cfg.Gather = n.replica.Check, n.answerCall, n.gather
 	cfg.ServeLeaver, cfg.Replaying, cfg.Lifetime = n.answerLeaver, n.isReplaying, outbox.Lifetime
 	cfg.Made, cfg.Proposed, cfg.LastCall = n.onBlockMade, n.onProposed, n.onLastCall
-	cfg.Demanded = n.onFlooded
+	cfg.Demanded, cfg.Flush = n.onFlooded, func() { n.outbox.Flush() }
 	cfg.CheckSeal, cfg.Lasts = n.replica.CheckSeal, n.replica.Lasts
 	if n.hooks.Log != nil {
 		n.hooks.Log(&cfg)

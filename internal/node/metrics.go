@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/judge/desk"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/order"
@@ -25,7 +26,7 @@ type metrics struct {
 
 	applySeconds, appendSeconds                        prometheus.Histogram
 	batches, skipped, seals, broughtSeals, falseShares prometheus.Counter
-	earlySeals, earlyAppeals                           prometheus.Counter
+	earlySeals, earlyAppeals, earlyReveals             prometheus.Counter
 	final, undetermined                                prometheus.Counter
 	answerSeconds, waitSeconds                         prometheus.Histogram
 	questionTokens                                     prometheus.Histogram
@@ -58,6 +59,10 @@ func newMetrics(n *node) *metrics {
 	}
 	total := func(name, help string, read func() uint64) {
 		own.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+
+	spent := func(name, help string, of func(desk.Counts) time.Duration) {
+		own.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return of(n.desk.Counts()).Seconds() })
 	}
 
 	gauge("height", "The last block applied.", func() float64 { return float64(n.replica.Now().Height) })
@@ -110,6 +115,21 @@ func newMetrics(n *node) *metrics {
 		return convicted
 	})
 	gauge("caught_up", "1 while this validator is taking duties.", func() float64 { return oneIf(n.caughtUp()) })
+	gauge("missing_blocks", "Blocks whose results this validator has yet to fetch, after a snapshot. It votes meanwhile, but is not ready.", func() float64 {
+		hole := n.store.Hole()
+		return float64(hole.Last.Height - min(hole.After.Height, hole.Last.Height))
+	})
+	gauge("archive_failing", "1 if the last try to move history to the archive, or to check it there, failed.", func() float64 {
+		return oneIf(n.archiveFailing.Load() || n.adoptionFailing.Load() && n.lacksHistory())
+	})
+	gauge("archive_copied_height", "The last block whose history is in the archive.", func() float64 { copied, _ := n.store.Copied(); return float64(copied) })
+	gauge("archive_dropped_height", "The last block whose history has left this disk.", func() float64 { return float64(n.store.Floor()) })
+	total("archive_read_errors_total", "Reads of archived history that failed.", func() uint64 {
+		if n.archive == nil {
+			return 0
+		}
+		return n.archive.FailedReads()
+	})
 	gauge("halted", "1 once this validator has stopped on purpose; it then has no other metric.", func() float64 { return 0 })
 	gauge("rebuilding", "1 while this validator is replacing damaged data from its peers.", func() float64 { return oneIf(n.rebuilding.Load()) })
 	gauge("damaged_at_seconds", "When this process began to replace damaged data, in Unix time; 0 if it has not.", func() float64 { return float64(n.damagedAt) })
@@ -121,9 +141,14 @@ func newMetrics(n *node) *metrics {
 	total("fetch_errors_total", "Fetches that failed.", func() uint64 { return n.desk.Counts().FetchErrors })
 	total("fetch_rate_waits_total", "Fetches that were put off, since they got no turn at their site's rate.", func() uint64 { return n.desk.Counts().RateWaits })
 	total("model_calls_total", "Calls to the model.", func() uint64 { return n.desk.Counts().Calls })
+	total("votes_total", "Votes that this validator has committed to.", func() uint64 { return n.desk.Counts().Votes })
+	spent("fetch_seconds_total", "Time that fetches took, added up.", func(c desk.Counts) time.Duration { return c.FetchTime })
+	spent("model_call_seconds_total", "Time that calls to the model took, added up.", func(c desk.Counts) time.Duration { return c.CallTime })
+	spent("vote_seconds_total", "Time from each duty to its vote, added up.", func(c desk.Counts) time.Duration { return c.VoteTime })
 	total("model_pages_total", "Pages that the model has read.", func() uint64 { return n.desk.Counts().PagesRead })
 	total("model_input_tokens_total", "Tokens sent to the model, as its provider counts them.", func() uint64 { return n.desk.Counts().InputTokens })
 	total("model_output_tokens_total", "Tokens in the model's replies.", func() uint64 { return n.desk.Counts().OutputTokens })
+	total("model_cancelled_total", "Calls that were cancelled to free their slots, since no seat needed them any more.", func() uint64 { return n.desk.Counts().Cancelled })
 	total("model_malformed_total", "Replies that could not be used.", func() uint64 { return n.desk.Counts().Malformed })
 	total("model_errors_total", "Calls that failed or got a malformed reply.", func() uint64 { return n.desk.Counts().CallErrors })
 
@@ -142,6 +167,7 @@ func newMetrics(n *node) *metrics {
 		seals:        counter("seals_total", "Heights sealed."),
 		broughtSeals: counter("brought_seals_total", "Seals that proposers had combined for the others."),
 		earlySeals:   counter("early_seals_total", "Seals that this node had before the blocks that carried them."),
+		earlyReveals: counter("early_reveals_total", "Votes that this validator revealed before its hall had applied the block that closed them."),
 		earlyAppeals: counter("early_appeals_total", "Seats in appeals of which this validator learned before the log called it."),
 		falseShares:  counter("false_shares_total", "Times that a validator was blamed for a seal share."),
 		final:        counter("final_total", "Questions that ended final."),

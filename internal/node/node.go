@@ -12,10 +12,10 @@
 // pruned past that, it fetches a snapshot and starts again from there.
 //
 //	starting        node.go log.go address.go hooks.go
-//	each block      follow.go timetable.go work.go seals.go epochs.go checkpoints.go records.go
-//	too far behind  rescue.go
+//	each block      follow.go timetable.go work.go seals.go epochs.go checkpoints.go records.go archive.go
+//	too far behind  rescue.go backfill.go
 //	when it breaks  damage.go forks.go halt.go
-//	what it serves  serve.go backend.go proofs.go metrics.go commands.go orders.go calls.go
+//	what it serves  serve.go backend.go proofs.go metrics.go commands.go orders.go calls.go transcripts.go
 package node
 
 import (
@@ -38,6 +38,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/judge/lookout"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
@@ -45,9 +46,11 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/pace"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/node/snapshot"
+	"github.com/tallyhall/tallyhall/internal/node/transcripts"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/archive"
 	"github.com/tallyhall/tallyhall/internal/web"
 )
 
@@ -58,7 +61,8 @@ type node struct {
 	metrics *metrics
 
 	store     *store.Store
-	cold      *store.Cold // nil if old vote records are dropped
+	cold      *store.Cold      // nil if old vote records are dropped
+	archive   *archive.Archive // nil if there is none
 	replica   *replica.Replica
 	log       *order.Comet
 	outbox    *outbox.Outbox
@@ -73,10 +77,14 @@ type node struct {
 	roll      rollCall
 	survey    survey
 
+	transcripts *transcripts.Store
+
 	donor      atomic.Pointer[snapshot.Donor] // nil until the log is open
 	fetched    *snapshot.Snapshot             // to be installed
 	peerAtWork atomic.Bool                    // see [snapshot.Donor.AtWork]
 	forgone    atomic.Uint64                  // see [api.Health]
+
+	archiveFailing, adoptionFailing atomic.Bool // at the last try
 
 	address     address // that the epochs on file gave it
 	beganAdrift bool    // it could not listen there. Its original may be running, so it does no work until it votes.
@@ -97,8 +105,9 @@ type node struct {
 	comparisons   peerLimiter
 	backingUp     sync.Mutex
 	copying       sync.Mutex // held for a backup's copies, between which the log must not be pruned
-	oldRecords    sync.Mutex // or one that came during a move to cold storage could be dropped uncopied
+	oldRecords    sync.Mutex // or one that came during a move to cold storage or the archive could be dropped uncopied
 
+	lookout     sharedLookout
 	signed      func()                    // lets the outbox go on, once the block being applied has its share
 	proposals   chan order.Block          // the latest
 	flooded     chan []byte               // see [node.onFlooded]
@@ -136,9 +145,13 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 		damagedAt = time.Now().Unix()
 	}
 	cold := coldRecords(h)
+	archived, err := h.OpenArchive("node")
+	if err != nil {
+		return fail(ctx, logger, err)
+	}
 	for {
 		n := newNode(h, hooks, logger)
-		n.damagedAt, n.knownRecovery, n.cold = damagedAt, recovered, cold
+		n.damagedAt, n.knownRecovery, n.cold, n.archive = damagedAt, recovered, cold, archived
 		n.rebuilding.Store(damaged > 0)
 		err := n.live(ctx)
 		switch {
@@ -162,6 +175,7 @@ func newNode(h *home.Home, hooks Hooks, logger *slog.Logger) *node {
 		flooded: make(chan []byte, maxFlooded),
 	}
 	n.keeper, n.accessLog = n.newKeeper(), accesslog.New(h.AccessLogFile(), accessLogBytes)
+	n.lookout.Lookout = lookout.New(h.Settings.Self)
 	n.moved.Store(new(time.Now()))
 	return n
 }
@@ -197,16 +211,20 @@ func (n *node) live(ctx context.Context) (err error) {
 	}
 	n.store.Halt = func(err error) { n.abort(ctx, err) }
 	defer func() { err = cmp.Or(err, n.store.Close()) }()
+	if err := n.useArchive(); err != nil {
+		return err
+	}
 	if n.replica, err = replica.Open(h.Network, h.Genesis, h.Settings.Self, n.store); err != nil {
 		return err
 	}
 	n.replica.Listener, n.replica.Cold, n.metrics = n, n.cold, newMetrics(n)
 	n.outbox = outbox.New(outbox.Config{
-		Network: h.Network, Self: h.Settings.Self, Key: h.Keys.Signing,
+		Network: h.Network, Self: h.Settings.Self, Key: h.Keys.Signing, Model: modelName(h.Settings.Model),
 		Append: func(entry []byte) error { return n.log.Append(entry) },
 		Demand: n.demand,
 		Landed: n.metrics.landed, Rewrite: hooks.Send,
 	})
+	n.transcripts = n.newTranscripts()
 	cfg, err := n.logConfig()
 	if err != nil {
 		return err
@@ -220,10 +238,13 @@ func (n *node) live(ctx context.Context) (err error) {
 	n.log = log
 	donor := snapshot.NewDonor(n.store, log.Anchor)
 	donor.AtWork = n.isAtWork
+	if hooks.Donor != nil {
+		hooks.Donor(donor)
+	}
 	n.donor.Store(donor)
 	n.notebook = desk.NewNotebook(h.GroundsDir(), len(h.Genesis.Validators), n.logger)
 	n.desk = desk.New(judge.Config{
-		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Slots: h.Settings.Slots, Pace: n.pace.Seats,
+		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Slots: h.Settings.Slots, Pace: n.pace.Seats, Transcribe: n.transcribe,
 	}, pages, reader, n.notebook, n.outbox.Say)
 	switch err := n.run(ctx); {
 	case err == nil:
@@ -261,13 +282,19 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { return n.previewBlocks(ctx, previews) })
 	parts.Go(func() error { return n.followSeals(ctx) })
 	parts.Go(func() error { return n.saveCheckpoints(ctx) })
-	parts.Go(func() error { return n.retireRecords(ctx) })
+	if n.archive != nil {
+		parts.Go(func() error { return n.tendArchive(ctx) })
+	} else {
+		parts.Go(func() error { return n.retireRecords(ctx) })
+	}
 	parts.Go(func() error { return n.retireGrounds(ctx) })
 	parts.Go(func() error { return n.rescue(ctx) })
+	parts.Go(func() error { return n.backfill(ctx) })
 	parts.Go(func() error { return n.mendRecords(ctx) })
 	parts.Go(func() error { return n.repeatChanges(ctx) })
 	parts.Go(func() error { return n.followAddress(ctx) })
 	parts.Go(func() error { return n.scrub(ctx) })
+	parts.Go(func() error { return n.keepSums(ctx) })
 	parts.Go(func() error { return n.followSuspicions(ctx) })
 	parts.Go(func() error { return n.awaitRebuilt(ctx) })
 	parts.Go(func() error { return n.watchForForks(ctx) })
@@ -279,6 +306,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { n.pace.Run(ctx); return nil })
 	parts.Go(func() error { n.desk.Run(ctx); return nil })
 	parts.Go(func() error { n.webhooks.Run(ctx, api.Feed(backend{n})); return nil })
+	parts.Go(func() error { n.transcripts.Run(ctx); return nil })
 	parts.Go(func() error { n.keeper.Run(ctx); return nil })
 	parts.Go(func() error { n.accessLog.Run(ctx, n.logger); return nil })
 	parts.Go(func() error { return n.serveAPI(ctx) })

@@ -31,7 +31,7 @@ func (n *node) report() report {
 	if n.working.Load() == nil { // It may have no replica yet.
 		return report{Release: Release()}
 	}
-	return report{Release(), n.replica.Height(), n.caughtUp()}
+	return report{Release(), n.replica.Height(), n.caughtUp() && !n.lacksHistory()}
 }
 
 // A survey is what came of last calling every validator for its report.

@@ -23,9 +23,11 @@ func coldRecords(h *home.Home) *store.Cold {
 }
 
 // coldUntil returns the date from which cold storage wants vote records: where it ends, or the
-// earliest if that cannot be told. It is zero if there is no cold storage.
+// earliest if that cannot be told. An archive wants them all. It is zero if there is neither.
 func (n *node) coldUntil() time.Time {
-	if n.cold == nil {
+	if n.archive != nil {
+		return time.UnixMilli(0)
+	} else if n.cold == nil {
 		return time.Time{}
 	}
 	encoded, _ := n.cold.Last()
@@ -38,7 +40,7 @@ func (n *node) coldUntil() time.Time {
 // recordsSought returns for how long to ask again for the vote records that a snapshot came without.
 func (n *node) recordsSought() time.Duration {
 	_, keep := n.home.Settings.Retention()
-	if n.cold == nil {
+	if n.cold == nil && n.archive == nil {
 		return keep
 	}
 	return max(keep, home.DefaultKeepRecords)
@@ -49,6 +51,9 @@ func (n *node) recordsSought() time.Duration {
 func (n *node) retireRecords(ctx context.Context) error {
 	_, keep := n.home.Settings.Retention()
 	for cold := n.cold; ctx.Err() == nil; sleep(ctx, max(time.Second, min(keep/10, time.Hour))) {
+		if n.lacksHistory() {
+			continue
+		}
 		before := time.UnixMilli(n.replica.Now().Unix).Add(-keep)
 		var err error
 		if cold == nil {

@@ -25,7 +25,7 @@ import (
 
 // The test binary is also the validators' program.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && slices.Contains([]string{"node", "change", "recover", "vouch", "export", "verify", "evidence", "backup", "restore", "emergency"}, os.Args[1]) {
+	if len(os.Args) > 1 && slices.Contains([]string{"node", "change", "recover", "vouch", "export", "verify", "evidence", "backup", "restore", "emergency", "doctor"}, os.Args[1]) {
 		os.Exit(cli.Main())
 	}
 	if len(os.Args) > 2 && os.Args[1] == "rigged" {
@@ -36,7 +36,7 @@ func TestMain(m *testing.M) {
 
 // A network is four validator processes, and the questions that it has acknowledged.
 type network struct {
-	*testing.T
+	testing.TB
 	*dev.Dev
 	ctx     context.Context
 	options dev.Options
@@ -53,7 +53,7 @@ func startWithWindow(t *testing.T, window time.Duration) *network {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
-	n := &network{T: t, ctx: ctx, results: map[string]*client.Question{}}
+	n := &network{TB: t, ctx: ctx, results: map[string]*client.Question{}}
 	n.options = dev.Options{Dir: t.TempDir(), Validators: 4, AppealWindow: window, CheckpointEvery: 2 * time.Second}
 	n.up()
 	t.Cleanup(func() {

@@ -54,13 +54,12 @@ func (n *node) rescue(ctx context.Context) error {
 			continue
 		}
 		n.logger.Warn("the next block has been pruned; asking for a snapshot", "height", n.replica.Now().Height)
-		epochs, began := n.log.Epochs(), time.Now()
-		_, keep := n.home.Settings.Retention()
-		asker, err := n.newAsker(epochs[len(epochs)-1].Members, keep)
+		epochs := n.log.Epochs()
+		asker, err := n.newFetcher(epochs[len(epochs)-1].Members)
 		if err != nil {
 			return err
 		}
-		asker.Began, asker.AlsoSince, asker.AtWork = began, n.coldUntil(), func() { n.peerAtWork.Store(true) }
+		asker.AtWork = func() { n.peerAtWork.Store(true) }
 		fetched, err := asker.Fetch(ctx, func() uint64 {
 			if len(n.log.Epochs()) > len(epochs) {
 				return 0 // Start over with the new members. The history so far is kept.
@@ -115,6 +114,14 @@ func (n *node) mendRecords(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// newFetcher returns an asker for history that the node has never had.
+func (n *node) newFetcher(members []order.Member) (*snapshot.Asker, error) {
+	_, keep := n.home.Settings.Retention()
+	asker, err := n.newAsker(members, keep)
+	asker.Began, asker.AlsoSince = time.Now(), n.coldUntil()
+	return asker, err
+}
+
 func (n *node) newAsker(members []order.Member, keepRecords time.Duration) (*snapshot.Asker, error) {
 	h := n.home
 	donors := slices.DeleteFunc(rand.Perm(len(members)), func(v int) bool { return len(members[v].Key) == 0 })
@@ -126,7 +133,7 @@ func (n *node) newAsker(members []order.Member, keepRecords time.Duration) (*sna
 	verifier, err := seal.NewVerifier(h.Network, h.Genesis.Seal.Key)
 	return &snapshot.Asker{
 		Network: h.Network, Verifier: verifier, Store: n.store, CheckAnchor: n.log.CheckAnchor, Logger: n.logger,
-		Donors: donors, Liars: ballot.Liars(validators), Turn: snapshot.FirstTurn, Trickle: snapshot.Trickle, KeepRecords: keepRecords, Recovered: n.log.Recovered,
+		Donors: donors, Liars: ballot.Liars(validators), Turn: snapshot.FirstTurn, Trickle: snapshot.Trickle, KeepRecords: keepRecords, Recovered: n.log.Recovered, GivenUp: n.wasGivenUp,
 		Call: func(ctx context.Context, donor int) (snapshot.Link, error) { return n.call(ctx, donor, callSnapshot) },
 	}, err
 }

@@ -42,6 +42,7 @@ func runRigged(dir string) error {
 	if h.Settings.Self == liar {
 		hooks.Donate = func(link snapshot.Link) snapshot.Link { return &spoiler{Link: link} }
 	}
+	rigLeaps(dir, &hooks)
 	return node.Run(context.Background(), h, hooks)
 }
 

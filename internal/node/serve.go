@@ -26,7 +26,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 		Network: h.Network, PublicKey: h.Genesis.Seal.Key, Self: h.Settings.Self,
 		SiteRate: n.pages.Rate, DefaultRate: web.DefaultRate, DefaultMaxRate: web.DefaultMaxRate,
 		Keeper: n.keeper, AccessLog: slog.New(slog.NewJSONHandler(n.accessLog, nil)), Webhooks: n.webhooks, Forked: n.compare, Trouble: n.trouble, Unreachable: n.unreachable,
-		Release: Release(), Peers: n.peers,
+		Release: Release(), Peers: n.peers, Transcript: n.transcripts.Find,
 	}, backend{n})
 	if n.hooks.HTTP != nil {
 		handler = n.hooks.HTTP(handler)

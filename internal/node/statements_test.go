@@ -216,7 +216,7 @@ func TestAStatementOutlastsAChangeAndOneLostDisk(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 			defer cancel()
-			n := &network{T: t, ctx: ctx, options: dev.Options{Dir: t.TempDir(), Validators: 7, AppealWindow: time.Second}}
+			n := &network{TB: t, ctx: ctx, options: dev.Options{Dir: t.TempDir(), Validators: 7, AppealWindow: time.Second}}
 			n.up()
 			defer n.Stop()
 			const words = "We lay at anchor for three days."

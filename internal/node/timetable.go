@@ -16,6 +16,10 @@ import (
 // with the middle machine, and the busier that is, the fewer there are to pay for. The slower validators
 // apply each block while the next is voted on, and all that they have to say leaves in time for the one after.
 // A proposer whose own hall is busy for much of the time does not wait, or blocks would grow without end: see [order.Workload].
+// It gives only the short grace, which is enough for the reveals that need no hall.
+//
+// In a network that spans regions, a proposer does not wait at all. Most records respond to no block, and the wait for a crossing would delay them all.
+// Blocks there are long, so each validator also sends what it has at the last call, which reaches the next proposer with the last votes.
 
 // gather lets most responses to one block catch the next.
 func (n *node) gather(ctx context.Context, height uint64) {
@@ -23,8 +27,12 @@ func (n *node) gather(ctx context.Context, height uint64) {
 		return // It does not know whom to expect.
 	}
 	began := time.Now()
-	if !n.workload.IsHeavy() {
-		n.log.AwaitTurnout(ctx, func() order.Turnout { return n.replica.Turnout(height-1, n.home.Settings.Self) })
+	least := order.TooFew
+	if n.workload.IsHeavy() {
+		least = order.Most
+	}
+	if _, far := n.log.Peers(); far == 0 {
+		n.log.AwaitTurnout(ctx, func() order.Turnout { return max(least, n.replica.Turnout(height-1, n.home.Settings.Self)) })
 	}
 	n.metrics.gatherSeconds.Observe(time.Since(began).Seconds())
 	n.outbox.Bring(n.replica.Forerunner.Take())

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/epoch"
+	"github.com/tallyhall/tallyhall/internal/store"
 )
 
 // A condition is what a node knows about whether it is working.
@@ -16,6 +17,7 @@ type condition struct {
 	foreign []int // the validators that run other rules
 
 	caughtUp, rebuilding, needsSnapshot bool
+	hole                                store.Hole
 
 	// These say why it may not help to restart the log, if that has halted.
 	barred                error
@@ -26,7 +28,7 @@ type condition struct {
 func (n *node) trouble() (trouble, nextStep string) {
 	return condition{
 		still: time.Since(*n.moved.Load()), members: n.replica.Epoch().Size(), foreign: n.log.OnOtherRules(),
-		caughtUp: n.caughtUp(), rebuilding: n.rebuilding.Load(), needsSnapshot: n.leastSnapshot() > 0,
+		caughtUp: n.caughtUp(), rebuilding: n.rebuilding.Load(), needsSnapshot: n.leastSnapshot() > 0, hole: n.store.Hole(),
 		barred: n.log.Barred(), unconfirmed: n.log.Unconfirmed(), outdated: n.log.Outdated(),
 	}.trouble()
 }
@@ -47,6 +49,9 @@ func (c condition) trouble() (trouble, nextStep string) {
 	case c.unconfirmed && isHalted:
 		return "the log has halted, and since its machine started this node cannot tell that its disk was not rolled back",
 			`Start every validator. If some stay away, this disk is not from an image or a copy, and the validator has never run elsewhere since, run tallyhall vouch: see "After an outage" in docs/OPERATING.md.`
+	case c.caughtUp && c.hole.Exists():
+		return fmt.Sprintf("it votes, but has yet to fetch the old results of blocks %d to %d", c.hole.After.Height+1, c.hole.Last.Height),
+			`Wait, and replace no other disk meanwhile. If the first of those blocks stays the same, see "When it fails" in docs/ARCHIVE.md.`
 	case c.caughtUp:
 		return "", ""
 	case c.rebuilding:

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/node/outbox"
@@ -50,9 +49,10 @@ func (n *node) Decided(block *replica.Block, applied replica.Applied) error {
 	n.outbox.Weigh(block.Entries)
 	n.outbox.Applied(block.Height, n.arrivals(block), behind)
 	if n.outbox.Greeted() {
-		n.work(applied, behind || n.working.Load() == nil && n.log.Head() > block.Height+leastLag)
+		n.work(block, applied, behind || n.working.Load() == nil && n.log.Head() > block.Height+leastLag)
 	}
 	n.desk.Then(judged)
+	n.wantTranscripts(&applied.Effects.Effects)
 	return nil
 }
 
@@ -76,7 +76,7 @@ func (n *node) arrivals(block *replica.Block) (own []outbox.Arrival) {
 // work does this validator's part after a block. While it is far behind, the
 // ballots that it reads of are long decided, so it drops the tasks that it had and takes no others;
 // once it has caught up, it asks the hall for what is outstanding.
-func (n *node) work(applied replica.Applied, behind bool) {
+func (n *node) work(block *replica.Block, applied replica.Applied, behind bool) {
 	now, duties := applied.Effects.Now, applied.Effects.Duties
 	wasWorking := n.working.Load() != nil
 	if behind {
@@ -84,7 +84,7 @@ func (n *node) work(applied replica.Applied, behind bool) {
 			n.logger.Warn("fell behind the log", "height", now.Height, "log", n.log.Head())
 			n.desk.DropTasks()
 		}
-		n.assign(now, releases(duties))
+		n.assign(block, &applied.Effects, releases(duties))
 		return
 	}
 
@@ -98,18 +98,11 @@ func (n *node) work(applied replica.Applied, behind bool) {
 		n.sign(n.replica.Unsealed()...)
 	}
 	n.post.fresh = false
-	n.assign(now, duties)
+	n.assign(block, &applied.Effects, duties)
 }
 
 func releases(duties []kernel.Duty) []kernel.Duty {
 	return slices.DeleteFunc(slices.Clone(duties), func(d kernel.Duty) bool { return d.Kind != kernel.Release })
-}
-
-func (n *node) assign(now certificate.Moment, duties []kernel.Duty) {
-	if n.hooks.Duties != nil {
-		duties = n.hooks.Duties(now, duties)
-	}
-	n.desk.Assign(now.Clock, duties)
 }
 
 // foresee has the judge begin on seats to which the log is about to call it. Any goroutine may call it.

@@ -210,8 +210,11 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	// Gossip must be ready for a position before peers are told of it.
 	a.gossip.onStep(&rs)
 	a.progress.advance(&rs, a.courier.silent)
-	if rs.Round == 0 && rs.Step == cstypes.RoundStepPropose {
-		go a.courier.watchProposer(position{height: rs.Height})
+	if rs.Step == cstypes.RoundStepNewHeight {
+		a.gossip.takeEarly()
+	}
+	if rs.Round < watchedRounds && rs.Step == cstypes.RoundStepPropose {
+		go a.courier.watchProposer(position{rs.Height, rs.Round})
 	}
 	// After a block with entries every peer begins the first round untold.
 	foreseen := a.busy && rs.Round == 0 && rs.Step == cstypes.RoundStepPropose
@@ -224,6 +227,9 @@ func (a *app) onStep(rs cstypes.RoundState) {
 	// Readers wait for the block after one with entries, which dates them and shows that they will last.
 	if rs.Step == cstypes.RoundStepNewHeight && (a.busy || a.pool.hasOwn() || a.ownMotion() != nil) {
 		signal(a.work)
+	}
+	if rs.Step == cstypes.RoundStepNewHeight && a.busy && a.progress.config.TimeoutCommit == 0 && bytes.Equal(a.proposer(), a.address) {
+		beginRound(a.consensus, rs.Height) // Its timers would each wait for a thread, just as the reader takes them all.
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	bulkDir = "bulk"
 	// bulkBytes is the size from which a chunk is worth a file and its syncs.
 	bulkBytes = 128 << 10
+	// cachedFiles are left in the system's memory, for peers that are a few seconds behind.
+	cachedFiles = 64
 )
 
 // bulk is the directory of those files.
@@ -33,6 +35,7 @@ type bulk struct {
 	dir string
 	// keeping is held while files are removed, and while a backup needs them to stay.
 	keeping sync.Mutex
+	cached  chan bulkFile // the latest that were written
 }
 
 // A bulkFile is one chunk of a height's notes. Its name says all of this.
@@ -43,7 +46,7 @@ const bulkName = "%d.%d.%d"
 func (f bulkFile) name() string { return fmt.Sprintf(bulkName, f.Height, f.Chunk, f.Size) }
 
 func openBulk(fs vfs.FS, parent string) (*bulk, error) {
-	b := &bulk{fs: fs, dir: fs.PathJoin(parent, bulkDir)}
+	b := &bulk{fs: fs, dir: fs.PathJoin(parent, bulkDir), cached: make(chan bulkFile, cachedFiles)}
 	if err := fs.MkdirAll(b.dir, 0o755); err != nil {
 		return nil, err
 	}
@@ -58,8 +61,24 @@ func (b *bulk) write(f bulkFile, data []byte) error {
 	if err != nil {
 		return err
 	}
+	if file.Fd() != vfs.InvalidFd {
+		b.makeRoomInCache(f)
+	}
 	_, err = file.Write(data)
 	return errors.Join(err, file.Sync(), file.Close(), pebblefs.SyncDir(b.fs, b.dir))
+}
+
+// makeRoomInCache frees an older file's pages, so that a new one gets those.
+func (b *bulk) makeRoomInCache(f bulkFile) {
+	b.cached <- f
+	if len(b.cached) < cachedFiles {
+		return
+	}
+	oldest := <-b.cached
+	if file, err := b.fs.Open(b.path(oldest)); err == nil { // It may have been pruned.
+		pebblefs.Uncache(file, oldest.Size)
+		_ = file.Close()
+	}
 }
 
 func (b *bulk) list() (files []bulkFile, err error) {

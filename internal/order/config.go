@@ -86,6 +86,8 @@ type Config struct {
 	// Made, if set, hears that a round's block has been made. LastCall hears that the round's last
 	// votes have begun, and so that the next block soon will be. Gossip waits for both, and neither may call the log.
 	Made, LastCall func()
+	// Flush, if set, follows LastCall where the network spans regions. What is appended then reaches the next proposer along with those votes.
+	Flush func()
 
 	// Demanded, if set, sees each entry that a member has demanded, and that will therefore soon be in a block.
 	// Nothing has checked what it says. It may be called again for the same one. Gossip waits for it, and it may not call the log.
@@ -197,6 +199,9 @@ func (cfg *Config) complete() error {
 	}
 	if cfg.LastCall == nil {
 		cfg.LastCall = func() {}
+	}
+	if cfg.Flush == nil {
+		cfg.Flush = func() {}
 	}
 	if cfg.Clock == nil {
 		cfg.Clock = time.Now

@@ -66,14 +66,18 @@ func TurnoutOf(responded, expected int) Turnout {
 }
 
 // AwaitTurnout is for [Config.Gather]. It returns once nearly all have responded, or a short grace after most have, or when ctx ends.
+// It gives up on them after about as long as a whole block takes, since they lose no more than that by missing this one.
 //
-// Each moment of that grace delays everybody, but saves a whole block for those who respond in it. So it is a share of the time that
-// votes take, which is long enough for another region's responses. It does not grow with the reader's work, and so adds nothing to the runaway.
+// Each moment of the grace delays everybody, but saves a whole block for those who respond in it. So it is a share of the time that
+// votes take. Neither limit grows with the reader's work, and so neither adds to the runaway.
 func (c *Comet) AwaitTurnout(ctx context.Context, turnout func() Turnout) {
 	const interval, votesPerGrace = 2 * time.Millisecond, 3
+	voting := c.progress.get().voting
+	ctx, cancel := context.WithTimeout(ctx, leastTimeout+voting)
+	defer cancel()
 	for turnout() < Most && sleep(ctx, interval) {
 	}
-	end := time.Now().Add(c.progress.get().voting / votesPerGrace)
+	end := time.Now().Add(voting / votesPerGrace)
 	for turnout() < NearlyAll && time.Now().Before(end) && sleep(ctx, interval) {
 	}
 }

@@ -40,8 +40,8 @@ func TestAProposerGivesTheSlowOnlyAShortGrace(t *testing.T) {
 	for name, c := range map[string]struct{ most, nearlyAll, want time.Duration }{
 		"the rest come soon":   {50 * ms, 80 * ms, 80 * ms},
 		"the rest never come":  {50 * ms, endless, 150 * ms},
-		"the halls are slow":   {400 * ms, endless, 500 * ms},
-		"too few ever respond": {endless, endless, limit},
+		"the halls are slow":   {250 * ms, endless, 350 * ms},
+		"too few ever respond": {endless, endless, 400 * ms},
 	} {
 		virtual.Run(t, name, func(t *testing.T) {
 			log, began := &Comet{progress: &progress{now: moment{voting: 300 * ms}}}, time.Now()

@@ -27,7 +27,6 @@ type gossip struct {
 	// intake is held while a proposal or a part, already decoded, is handed to
 	// consensus, so that no part can overtake its proposal. It also guards the part sets.
 	intake sync.Mutex
-	joined []byte // room in which to check a whole block
 	// passing is held while checked votes go to the shelf and to consensus, so that
 	// both take the same one from a validator that has cast two.
 	passing sync.Mutex
@@ -54,6 +53,7 @@ type shelf struct {
 	height  int64
 	seen    map[itemID]*item    // includes the unchecked
 	items   []*item             // the valid ones, in order of arrival
+	opening []*item             // those of them that may be sent a height early
 	blocks  map[int32]*proposed // by round
 	fresh   map[mesh.Key]int    // how many unseen messages each peer has sent
 	shown   map[majority]bool
@@ -137,7 +137,9 @@ func (g *gossip) tellMade() {
 func (g *gossip) callLast() {
 	if g.called != g.at {
 		g.called = g.at
-		g.cfg.LastCall()
+		if g.cfg.LastCall(); g.isWide() {
+			g.cfg.Flush()
+		}
 	}
 }
 
@@ -224,7 +226,7 @@ func (g *gossip) reserve(height int64, id itemID) *item {
 
 func (g *gossip) shelve(f frame) {
 	if it := g.makePlace(f.at().height, g.idOf(f)); it != nil {
-		it.frame = f
+		g.open.fill(it, f)
 		g.wakePeers()
 	}
 }

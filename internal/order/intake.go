@@ -8,6 +8,7 @@ import (
 	"github.com/cometbft/cometbft/p2p"
 	cmtproto "github.com/cometbft/cometbft/proto/tendermint/types"
 	"github.com/cometbft/cometbft/types"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // This file hands consensus the messages that are new and timely. Each has been
@@ -209,14 +210,17 @@ func (g *gossip) admitPart(p *peer, f frame) (news bool, err error) {
 	if !block.parts.IsComplete() {
 		return true, nil
 	}
-	g.joined = appendParts(g.joined[:0], block.parts)
-	return true, g.handOver(at, block.parts, g.joined)
+	return true, g.handOver(at, block.parts, appendParts(nil, block.parts))
 }
 
-// handOver gives consensus a whole block, which raw holds in one piece. The caller holds intake.
+// handOver gives consensus a whole block, which raw holds in one piece and must go on holding. The caller holds intake.
 func (g *gossip) handOver(at position, parts *types.PartSet, raw []byte) (err error) {
-	if !g.wellEncoded(at.height, raw) {
+	message := g.decodeProposed(at.height, raw)
+	if message == nil {
 		return nil // The round fails as if its proposer were dead.
+	}
+	if block, err := types.BlockFromProto(message); err == nil { // Or else consensus will refuse it in its own way.
+		g.notebook.ready.Store(&readyBlock{at, parts, block})
 	}
 	for _, part := range partsOf(parts) {
 		err = errors.Join(err, g.consensus.AddProposalBlockPart(at.height, at.round, part, fromPeer))
@@ -224,33 +228,43 @@ func (g *gossip) handOver(at position, parts *types.PartSet, raw []byte) (err er
 	return err
 }
 
-// wellEncoded reports whether a proposed block is cheap to decode, and the only one with its
-// hash that could pass. Consensus takes two blocks with one hash to be the same, and panics if
+// decodeProposed returns nil unless a proposed block is cheap to decode, and the only one with its
+// hash that could pass. Its transactions are pieces of raw.
+//
+// Consensus takes two blocks with one hash to be the same, and panics if
 // they are not. But a hash fixes neither the encoding, nor what the last commit is a commit of.
-func (g *gossip) wellEncoded(height int64, raw []byte) bool {
+func (g *gossip) decodeProposed(height int64, raw []byte) *cmtproto.Block {
 	var block cmtproto.Block
 	if !cheapToDecode(raw) {
-		return false
+		return nil
 	}
-	hollow, txs := hollowOut(raw, dataField) // Consensus alone decodes the transactions.
+	hollow, txs := hollowOut(raw, dataField)
 	if !isPlainList(txs) || block.Unmarshal(hollow) != nil {
-		return false
+		return nil
 	}
 	// Consensus also panics if the others vote for a block that it finds invalid,
 	// as it would the first after a recovery that this node has missed.
 	if !bytes.Equal(block.Header.AppHash, *g.appHash.Load()) {
-		return false
+		return nil
 	}
 	header, err := types.HeaderFromProto(&block.Header)
 	if err != nil {
-		return false
+		return nil
 	}
 	last, err := types.CommitFromProto(block.LastCommit)
 	if err != nil || last.Height != height-1 || !last.BlockID.Equals(header.LastBlockID) || !g.namesItsRound(last) {
-		return false
+		return nil
 	}
 	g.checked.checkAhead(g.chain, last)
-	return bytes.Equal(hollow, encode(&cmtproto.Block{Header: *header.ToProto(), LastCommit: last.ToProto()}))
+	if !bytes.Equal(hollow, encode(&cmtproto.Block{Header: *header.ToProto(), LastCommit: last.ToProto()})) {
+		return nil
+	}
+	block.Data.Txs = make([][]byte, 0, countFields(txs))
+	eachField(txs, maxFields, func(_ protowire.Number, tx []byte) bool {
+		block.Data.Txs = append(block.Data.Txs, slices.Clip(tx))
+		return true
+	})
+	return &block
 }
 
 // namesItsRound reports whether a commit's signatures can be of no other round than it says.

@@ -19,8 +19,8 @@
 //	votes and blocks   gossip.go peer.go packet.go intake.go majority.go catchup.go decided.go
 //	votes in groups    votes.go teller.go sieve.go checked.go convoy.go votebytes.go
 //	blocks in stripes  stripes.go
-//	blocks sent ahead  stream.go draft.go outline.go
-//	waiting, or not    gather.go overdue.go
+//	blocks sent ahead  stream.go draft.go outline.go early.go
+//	waiting, or not    gather.go overdue.go blocked.go
 //	beside the log     beside.go
 //	keeping blocks     disk.go bulk.go fuse.go blocks.go anchor.go
 //	changing members   change.go chain.go handover.go company.go inquiry.go

@@ -81,7 +81,7 @@ func (g *gossip) admitOutline(p *peer, f frame) (news bool, err error) {
 func (g *gossip) keepOutline(s *stream, f frame) {
 	s.outline, s.outlined = outline(f), time.Now()
 	if it := g.makePlace(s.height, g.idOf(f)); it != nil {
-		it.frame = f
+		g.open.fill(it, f)
 	}
 	if g.open.blocks[0] != nil {
 		g.wakePeers()
@@ -113,7 +113,7 @@ func (g *gossip) rebuild(at position) error {
 	err := g.handOver(at, parts, raw)
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if s := g.streams.at(at.height); s != nil && time.Since(s.outlined) > g.pause()/2 {
+	if s := g.streams.at(at.height); s != nil && time.Since(s.outlined) > min(g.pause()/2, g.progress.get().stallLimit) {
 		g.spreadAt(at).late = true
 		g.wakePeers()
 	}

@@ -11,12 +11,14 @@ import (
 // So a node whose proposal is overdue asks again, and stops waiting unless the proposer answers that it has reached this height.
 //
 // Only what comes on the node's own link to the proposer counts. Faulty relays can withhold a stream, but that merely prompts the question.
-// Later rounds keep their timeouts, so a network that misjudges every first proposer still decides.
 
-// watchProposer returns once a height's first proposal has come, or its proposer has answered, or has been passed over.
+// watchedRounds is for how many rounds that holds. Later ones keep their timeouts, so a network that misjudges every proposer still decides.
+const watchedRounds = 2
+
+// watchProposer returns once a round's proposal has come, or its proposer has answered, or has been passed over.
 func (c *courier) watchProposer(at position) {
-	way, limit := c.routeAt(at.height, at.turn()), c.progress.get().answerLimit
-	for quiet := !c.gossip.missesStream(at.height); ; quiet = true {
+	way, limit := c.routeAt(at.height, at.turn()), leastTimeout+2*c.progress.get().voting
+	for quiet := at.round > 0 || !c.gossip.missesStream(at.height); ; quiet = true {
 		if way == nil || quiet && !sleep(c.ctx, limit/2) {
 			return
 		}

@@ -31,6 +31,7 @@ type peer struct {
 	relays   []chan<- struct{} // each is told once what is now due has been written
 	hurried  bool              // it may be waiting to hear that this node's round has begun
 	taps     [keptStreams]tap
+	early    map[kind]frame // what it has sent for the next height; see early.go
 	distance
 }
 
@@ -190,6 +191,7 @@ func (g *gossip) outgoing(p *peer) (frames [][]byte, wanted int64) {
 		}
 		p.cursor = len(s.items)
 	}
+	frames = append(frames, g.dueEarly(p)...)
 	sending := len(frames)+len(votes) > 0 || p.at.height < g.at.height // The latter is told of the new height.
 	frames, p.requests = slices.Concat(frames, voteFrames(votes), p.requests, spread.untold(p, sending), parts, g.untoldOfStreams(p)), nil
 	wanted, p.wanted = p.wanted, 0
@@ -208,6 +210,9 @@ func (p *peer) canUse(it *item, s *spread) bool {
 
 // receive acts on a frame, and reports whether it gave consensus anything new.
 func (g *gossip) receive(p *peer, f frame) (news bool, err error) {
+	if g.keepEarly(p, f) {
+		return false, nil
+	}
 	switch f.kind() {
 	case kindStatus:
 		g.onStatus(p, f)

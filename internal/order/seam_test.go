@@ -260,3 +260,21 @@ func TestSeamAFirstProposalWaitsForNoNotes(t *testing.T) {
 		}
 	})
 }
+
+func TestSeamABlockThatGossipDecodedIsVotedOnUncopiedAndOutlastsARestart(t *testing.T) {
+	virtual.Parallel(t, func(t *testing.T) {
+		s := newScript(t)
+		x := s.propose(0, strings.Repeat("x", 200<<10))
+		s.reach(0, cstypes.RoundStepPrevote)
+		if s.victim.consensus.GetRoundState().ProposalBlock != s.victim.notebook.ready.Load().block {
+			t.Error("consensus has decoded the block again")
+		}
+		s.hear(0, prevote, x, turnL, turnB)
+		s.await("its precommit", func() bool { return s.precommitted(0, x) != nil })
+		s.restart()
+		s.hear(0, precommit, x, turnL, turnB, turnC)
+		if b := s.cluster.block(s.victim.cfg.Self, 1); len(b.Entries) != 1 || len(b.Entries[0]) != 200<<10 {
+			t.Errorf("the block has %d entries", len(b.Entries))
+		}
+	})
+}

@@ -27,8 +27,8 @@ type streamer struct {
 	peers  []*peer
 }
 
-func newStreamer(t *testing.T) *streamer {
-	s := &streamer{script: script{newLiar(t, func(cfg *Config) { cfg.Pace = patience })}}
+func newStreamer(t *testing.T, adjust ...func(*Config)) *streamer {
+	s := &streamer{script: script{newLiar(t, append(adjust, func(cfg *Config) { cfg.Pace = patience })...)}}
 	s.parts, s.id = s.makeBlock(strings.Repeat("x", 100<<10))
 	s.chunks, s.peers = slices.Collect(slices.Chunk(appendParts(nil, s.parts), chunkBytes)), fakePeers(s.victim, 3)
 	return s
@@ -164,6 +164,19 @@ func TestAStalledLaneIsJoinedAgainAtAPeerThatHasTheBlock(t *testing.T) {
 		}
 		if s.from(waiting, kindJoin, joinFrame(1, firstParts(lanes), 0, 2).body()); s.kindsSent(waiting)[kindChunk] != 1 {
 			t.Error("it does not send just the chunk that a peer lacks")
+		}
+	})
+}
+
+func TestTheWaitForAChunkDoesNotGrowWithTheTimeForGathering(t *testing.T) {
+	virtual.Parallel(t, func(t *testing.T) {
+		s := newStreamer(t, func(cfg *Config) { cfg.GatherEach = longestGathering })
+		slow, quick := s.peers[0], s.peers[1]
+		s.send(slow, kindChunk, 0, s.chunks[0])
+		s.propose(slow)
+		s.from(quick, kindWhole, nil)
+		if time.Sleep(s.victim.gossip.pause() - time.Millisecond); s.kindsSent(quick)[kindJoin] != 1 {
+			t.Error("it has not asked the peer that has the block")
 		}
 	})
 }

@@ -275,6 +275,23 @@ func (g *gossip) expectParts(at position, parts uint32) {
 	s := g.spreadAt(at)
 	s.all, s.stirred = firstParts(parts), time.Now()
 	g.watchParts(at, pauses)
+	g.watchChunks(at)
+}
+
+// watchChunks looks for another supplier the first time that a stream stalls. The caller holds mu.
+func (g *gossip) watchChunks(at position) {
+	stirred := g.spreadAt(at).stirred
+	time.AfterFunc(g.progress.get().stallLimit-time.Since(stirred), func() {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		switch {
+		case g.at != at || g.unfinished() == nil:
+		case g.spreadAt(at).stirred.After(stirred):
+			g.watchChunks(at)
+		default:
+			g.pullIfStalled()
+		}
+	})
 }
 
 func (g *gossip) watchParts(at position, pausesLeft int) {
@@ -296,13 +313,19 @@ func (g *gossip) watchParts(at position, pausesLeft int) {
 	})
 }
 
-// pullIfStalled asks one peer that has the whole block. The caller holds mu.
+// pullIfStalled asks one peer that has the whole block, and a near one if it can. The caller holds mu.
 func (g *gossip) pullIfStalled() {
-	s := g.spreadAt(g.at)
-	if s.missing().empty() || time.Since(s.stirred) < g.pause() {
+	s, limit := g.spreadAt(g.at), g.pause()
+	if stream := g.unfinished(); stream != nil && !stream.rejoined { // It asks for a few chunks, and not for a block's worth of parts.
+		limit = g.progress.get().stallLimit
+	}
+	if s.missing().empty() || time.Since(s.stirred) < limit {
 		return
 	}
 	able := slices.DeleteFunc(slices.Clone(g.peers), func(p *peer) bool { return !s.with(p).whole || s.with(p).askedForRest })
+	if slices.ContainsFunc(able, (*peer).isNear) {
+		able = slices.DeleteFunc(able, func(p *peer) bool { return !p.isNear() })
+	}
 	if len(able) > 0 {
 		g.pullRest(able[rand.N(len(able))])
 	}

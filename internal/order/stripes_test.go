@@ -135,7 +135,7 @@ func testEntriesHaveOneEncoding(t *testing.T) {
 	longTag := func(f []byte) []byte { return slices.Concat([]byte{f[0] | 0x80, 0}, f[1:]) }
 	stamp, entry := field(1, l.stamp), field(1, entryTx([]byte("entry")))
 	plain := field(2, slices.Concat(stamp, entry))
-	if !bytes.Contains(raw, plain) || !l.victim.gossip.wellEncoded(1, raw) {
+	if !bytes.Contains(raw, plain) || l.victim.gossip.decodeProposed(1, raw) == nil {
 		t.Fatal("the plain encoding is refused")
 	}
 	for name, data := range map[string][]byte{
@@ -153,7 +153,7 @@ func testEntriesHaveOneEncoding(t *testing.T) {
 		if err := block.Unmarshal(other); err != nil || !bytes.Equal(encode(&block), raw) {
 			t.Errorf("%s is not the same block: %v", name, err)
 		}
-		if l.victim.gossip.wellEncoded(1, other) {
+		if l.victim.gossip.decodeProposed(1, other) != nil {
 			t.Errorf("%s passes", name)
 		}
 	}

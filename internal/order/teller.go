@@ -20,6 +20,8 @@ import (
 // node has a link to them. A teller that holds a majority floods it as one tally, under its own signature. A node passes a tally on for that
 // signature alone, and only then checks the votes in it, as one group. Once one has proved to hold a majority, it ignores the step's others.
 //
+// The next proposer is a teller of the precommits too. So it is among the first to decide, and makes its block while the tally spreads.
+//
 // The quickest teller thus ends each step. A network that spans regions uses so many that each region most likely has one, and a vote crosses once.
 //
 // A teller is trusted with nothing but time. Every vote that a node has kept back, its own or a tally's, is flooded
@@ -31,16 +33,20 @@ const nearTellers, mostTellers = 3, 8
 // hasTellers reports whether some members are not each other's peers. Otherwise gossip is the shorter way.
 func (r *roster) hasTellers() bool { return r.size() > usualPeers+1 }
 
-// tellers returns those of a round, its proposer first.
-func (r *roster) tellers(at position) (members [mostTellers]int) {
+// tellers returns those of a step, the latest turn's proposer first.
+func (r *roster) tellers(step slot) (members [mostTellers]int) {
+	latest := position{step.Height, step.Round}.turn()
+	if step.Step == cmtproto.PrecommitType {
+		latest++
+	}
 	for i := range members {
-		members[i] = r.proposer(at.turn() + int64(mostTellers*r.size()-i))
+		members[i] = r.proposer(latest + int64(mostTellers*r.size()-i))
 	}
 	return members
 }
 
-func (r *roster) isTeller(at position, member int) bool {
-	tellers := r.tellers(at)
+func (r *roster) isTeller(step slot, member int) bool {
+	tellers := r.tellers(step)
 	return r.hasTellers() && slices.Contains(tellers[:], member)
 }
 
@@ -57,7 +63,8 @@ type poll struct {
 // telling is a shelf's part in that. The gossip's mutex guards it.
 type telling struct {
 	heard   map[poll]bool       // a tally has come
-	tallied map[slot]bool       // a tally that holds a majority is shelved
+	tallied map[slot]bool       // a tally that holds enough votes is shelved
+	blocked bool                // one of those has ended the first round; see blocked.go
 	rows    map[voteHead][]byte // of the votes for which this node is a teller
 	kept    []*item             // shelved, but not yet among the items
 	keptFor slot                // the latest step of those
@@ -83,10 +90,12 @@ func (g *gossip) tell(v *types.Vote, f frame) haste {
 	r, wanted, when := g.chain.at(v.Height), nearTellers, atOnce
 	if !r.hasTellers() {
 		return atOnce
+	} else if g.open.isMoot(slotOf(v).slot) {
+		return keptBack
 	} else if g.isWide() {
 		wanted = mostTellers
 	}
-	tellers := r.tellers(f.at())
+	tellers := r.tellers(slotOf(v).slot)
 	for _, teller := range tellers[:wanted] {
 		way := g.courier.route(teller)
 		if way.owesAnswer() {
@@ -119,7 +128,7 @@ func (g *gossip) admitTold(link *mesh.Link, f frame) (news bool, err error) {
 
 func (g *gossip) isTeller(h voteHead) bool {
 	r := g.chain.at(h.at.height)
-	return r.isTeller(h.at, g.cfg.Self) && g.servesIn(r)
+	return r.isTeller(h.step(), g.cfg.Self) && g.servesIn(r)
 }
 
 // count adds a validator's first vote in a step to this node's tally, if it is a teller and has passed on no other's. The caller holds mu.
@@ -129,8 +138,8 @@ func (g *gossip) count(p packedVote) {
 		return
 	}
 	s.rows[p.voteHead] = append(s.rows[p.voteHead], p.row[:]...)
-	if rows := s.rows[p.voteHead]; len(rows) == r.supermajority()*rowBytes {
-		s.tallied[p.step()] = true
+	if rows := s.rows[p.voteHead]; len(rows) == r.enough(p.voteHead)*rowBytes {
+		g.noteTallied(p.voteHead)
 		g.shelve(tallyFrame(r, p.at, g.cfg.Self, g.cfg.Key, slices.Concat(p.choice[:], rows)))
 	}
 }
@@ -146,7 +155,7 @@ func (g *gossip) admitTally(p *peer, f frame) (news bool, err error) {
 		return false, err
 	}
 	r, from := g.chain.at(at.height), poll{voteHead{at, [choiceBytes]byte(body)}.step(), int(binary.BigEndian.Uint16(f.body()))}
-	if !types.IsVoteTypeValid(from.Step) || !r.isTeller(at, from.teller) {
+	if !types.IsVoteTypeValid(from.Step) || !r.isTeller(from.slot, from.teller) {
 		return false, errMalformed
 	}
 
@@ -174,8 +183,8 @@ func (g *gossip) admitTally(p *peer, f frame) (news bool, err error) {
 	if len(votes) == 0 || slices.Contains(g.checked.check(g.chain, votes...), false) {
 		return true, nil
 	}
-	if len(votes) >= r.supermajority() {
-		g.settle(from.slot)
+	if len(votes) >= r.enough(packed[0].voteHead) {
+		g.settle(packed[0].voteHead)
 	}
 	g.pass(keptBack, votes...)
 	return true, nil
@@ -195,11 +204,11 @@ func (g *gossip) shelveTally(from poll, f frame) {
 	g.shelve(f)
 }
 
-// settle notes that a step's tally has proved to hold a majority.
-func (g *gossip) settle(step slot) {
+// settle notes that a tally has proved to hold enough votes.
+func (g *gossip) settle(h voteHead) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.open.tallied[step] = true
+	g.noteTallied(h)
 }
 
 // A haste says when a vote that is shelved goes on to the peers.
@@ -222,7 +231,7 @@ func (g *gossip) passOn(it *item, step slot, when haste) {
 	time.AfterFunc(g.progress.get().tellerLimit+g.longestTrip(), func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		if s.keptFor != step {
+		if s.keptFor != step || s.isMoot(step) {
 			return
 		}
 		s.items, s.kept, s.keptFor = append(s.items, s.kept...), nil, slot{}

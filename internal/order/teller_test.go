@@ -275,3 +275,12 @@ func TestRelayingFirstWaitsForThePeersWritersButNotForLong(t *testing.T) {
 		}
 	})
 }
+
+func TestTheNextProposerIsATellerOfPrecommitsAlone(t *testing.T) {
+	t.Parallel()
+	r := newRoster(newCluster(t, 12).configs[0])
+	next := r.proposer(position{height: 6}.turn())
+	if r.tellers(slot{5, 0, precommit})[0] != next || r.isTeller(slot{5, 0, prevote}, next) {
+		t.Errorf("member %d proposes next; the tellers are %v and %v", next, r.tellers(slot{5, 0, prevote}), r.tellers(slot{5, 0, precommit}))
+	}
+}

@@ -41,15 +41,12 @@ func List[T any](list []T) {
 // Text fetches the start of one.
 func Text(text string) { fetch(unsafe.Pointer(unsafe.StringData(text)), uintptr(len(text))) }
 
-// lead is by how many things each step of [Each] is ahead of the next.
-const lead = 6
-
-// Each takes the numbers under n through some steps, as an assembly line does. Each step takes them in order, and is a few
-// ahead of the next step. So what one step fetches for a thing arrives while the later steps work on others.
+// Each takes the numbers under n through some steps, a [Group] at a time. Each step takes a whole group, in order, before the next step
+// does. So what a step fetches for one thing arrives while it works on the others, and its code stays in the processor's cache meanwhile.
 func Each(n int, steps ...func(i int)) {
-	for front := range n + lead*(len(steps)-1) {
-		for behind, step := range steps {
-			if i := front - lead*behind; 0 <= i && i < n {
+	for from := 0; from < n; from += Group {
+		for _, step := range steps {
+			for i := from; i < min(from+Group, n); i++ {
 				step(i)
 			}
 		}

@@ -18,7 +18,7 @@ func TestNothingOutsideAValueIsRead(t *testing.T) {
 }
 
 func TestEachTakesEveryThingThroughEveryStepInOrder(t *testing.T) {
-	for n := range 5 * lead {
+	for n := range 3 * Group {
 		done, next := make([]int, n), [3]int{}
 		step := func(number int) func(int) {
 			return func(i int) {

@@ -71,6 +71,7 @@ type Batch struct {
 
 	// Hello is set on the batch that carries a starting node's first nonce.
 	Hello bool
+	Model string // in that batch: the name of the model that the node will ask
 
 	Records
 }
@@ -98,11 +99,15 @@ func (b *Batch) Sign(network Network, key ed25519.PrivateKey) []byte {
 }
 
 // Peek decodes an entry without checking who signed it.
-func Peek(entry []byte) (*Batch, error) {
+func Peek(entry []byte) (*Batch, error) { return (*Room)(nil).Peek(entry) }
+
+// Peek is the package's, but the batch's Commits and Reveals, and its hidden votes, are good only until [Room.Reset].
+// Hints, articles and explanations have memory of their own.
+func (r *Room) Peek(entry []byte) (*Batch, error) {
 	if len(entry) <= ed25519.SignatureSize || len(entry) > MaxEntry {
 		return nil, fmt.Errorf("%w: %d bytes", ErrMalformed, len(entry))
 	}
-	b := unpack(entry[ed25519.SignatureSize:])
+	b := r.unpack(entry[ed25519.SignatureSize:])
 	if b == nil {
 		return nil, ErrMalformed
 	}

@@ -15,6 +15,7 @@ type Policy struct {
 	Askers     []string        `json:"askers,omitempty"`     // other applications that may ask and appeal
 	Appellants []string        `json:"appellants,omitempty"` // other applications that may only appeal
 	Holder     string          `json:"holder,omitempty"`     // a public key in hexadecimal, which may ask and appeal without being enrolled
+	Adjuster   string          `json:"adjuster,omitempty"`   // an application that may rule on its unresolved claims
 	Public     bool            `json:"public,omitempty"`     // anyone may read it and its questions
 	Cover      Cover           `json:"cover,omitzero"`
 	Watch      *Schedule       `json:"watch,omitempty"`

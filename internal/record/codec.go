@@ -26,15 +26,18 @@ var (
 
 // Encode returns the deterministic CBOR of one of our own types: equal values
 // give equal bytes on every node.
-func Encode(v any) []byte {
+func Encode(v any) []byte { return Gather(func(to []byte) []byte { return AppendEncoded(to, v) }) }
+
+// Gather returns what write appends to nothing. It lends write a buffer, so that growing one leaves no garbage.
+func Gather(write func(to []byte) []byte) []byte {
 	buffer := buffers.Get().(*[]byte)
-	encoded := AppendEncoded((*buffer)[:0], v)
-	if len(encoded) > pieceBytes {
-		return encoded
+	written := write((*buffer)[:0])
+	if len(written) > 2*pieceBytes {
+		return written
 	}
 	defer buffers.Put(buffer)
-	*buffer = encoded
-	return bytes.Clone(encoded)
+	*buffer = written
+	return bytes.Clone(written)
 }
 
 const pieceBytes = 256 << 10

@@ -11,6 +11,7 @@ import (
 func forged(write func(p *packer)) []byte {
 	p := new(packer)
 	p.flag(false)
+	p.text("")
 	write(p)
 	p.load = load{}
 	return p.appendTo(nil, 0)

@@ -101,6 +101,9 @@ const holderPrefix = "holder:"
 // HolderName returns the name under which a policy's holder signs, in place of an application's.
 func HolderName(key ed25519.PublicKey) string { return holderPrefix + hex.EncodeToString(key) }
 
+// IsHolder is a quicker [HolderKey], for a name that the books have taken.
+func IsHolder(name string) bool { return strings.HasPrefix(name, holderPrefix) }
+
 // HolderKey is the inverse of [HolderName]. It returns nil for any other name.
 func HolderKey(name string) ed25519.PublicKey {
 	digits, ok := strings.CutPrefix(name, holderPrefix)

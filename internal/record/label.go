@@ -37,10 +37,16 @@ func NewLabel(currency string, metadata json.RawMessage) (_ Label, field string,
 // unescaped undoes what Go's encoder does for HTML, so that an export in CSV shows "Smith & Sons" as it was typed.
 var unescaped = strings.NewReplacer(`\\`, `\\`, `\u0026`, "&", `\u003c`, "<", `\u003e`, ">")
 
+// Currency returns its code, or "".
+func (l Label) Currency() string {
+	currency, _, _ := strings.Cut(string(l), "{")
+	return currency
+}
+
 // Parts is the inverse of [NewLabel].
 func (l Label) Parts() (currency string, metadata json.RawMessage) {
-	currency, _, hasMetadata := strings.Cut(string(l), "{")
-	if hasMetadata {
+	currency = l.Currency()
+	if len(currency) < len(l) {
 		metadata = json.RawMessage(l[len(currency):])
 	}
 	return currency, metadata

@@ -10,6 +10,8 @@ type MoveBody struct {
 	Params   json.RawMessage `json:"params,omitempty"`   // those that change
 	Earlier  Earlier         `json:"earlier,omitempty"`  // Offer, unless this says otherwise
 	Holder   string          `json:"holder,omitempty"`   // a new public key for the holder, in hexadecimal, in place of all those
+	Adjuster *string         `json:"adjuster,omitempty"` // or the policy's new adjuster, which is "" for none
+	Loss     *LossDate       `json:"loss,omitempty"`     // or the date of one loss, for its adjuster
 	// Propose has a move that needs the claimant's consent wait for it, where it would be refused.
 	Propose bool `json:"propose,omitempty"`
 }

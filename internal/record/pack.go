@@ -82,6 +82,7 @@ func (p *packer) count(records, least int) {
 func (b *Batch) pack(data []byte) []byte {
 	p := &packer{cursor: cursor{height: b.Height}}
 	p.flag(b.Hello)
+	p.text(b.Model)
 	p.requests(b.Requests)
 	packList(p, b.Health, leastRecord, func(r *Health) {
 		p.fixed(byte(r.Trouble))
@@ -217,6 +218,9 @@ func (p *packer) explanation(e *Explanation) {
 		p.flag(e.Cut)
 	})
 	p.gaps(e.Gaps)
+	if p.flag(e.Transcript != nil) {
+		p.fixed(e.Transcript[:]...)
+	}
 }
 
 func (p *packer) addresses(list []string) {

@@ -109,11 +109,11 @@ func (u *unpacker) contents(r *Request) {
 	}
 	texts := [...][]byte{u.lendText(), u.lendText(), u.lendText(), u.lendText()}
 	if len(texts[2]) <= longestCoded {
-		together(texts[:]...)
+		Together(texts[:]...)
 	} else { // Whatever keeps a name must not keep a whole book of policies.
-		together(texts[:2]...)
-		together(texts[2:]...)
+		Together(texts[:2]...)
+		Together(texts[2:]...)
 	}
-	r.Key, r.Subject, r.Body, r.Metadata = asString(texts[0]), asString(texts[1]), texts[2], texts[3]
+	r.Key, r.Subject, r.Body, r.Metadata = AsString(texts[0]), AsString(texts[1]), texts[2], texts[3]
 	r.Links, r.Text = u.addresses(), u.random()
 }

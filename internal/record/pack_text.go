@@ -124,8 +124,8 @@ const placeBits = 10
 func (u *unpacker) text() string  { return string(u.lendText()) }
 func (u *unpacker) bytes() []byte { return append([]byte(nil), u.lendText()...) }
 
-// together copies some lent texts into one allocation, and puts the copies in their places. They are then one thing to the collector, and come into a cache at once.
-func together(texts ...[]byte) {
+// Together copies some lent texts into one allocation, and puts the copies in their places. They are then one thing to the collector, and come into a cache at once.
+func Together(texts ...[]byte) {
 	size := 0
 	for _, text := range texts {
 		size += len(text)
@@ -139,8 +139,8 @@ func together(texts ...[]byte) {
 	}
 }
 
-// asString takes over bytes that nothing else refers to.
-func asString(own []byte) string { return unsafe.String(unsafe.SliceData(own), len(own)) }
+// AsString takes over bytes that will never change.
+func AsString(own []byte) string { return unsafe.String(unsafe.SliceData(own), len(own)) }
 
 // lendText returns bytes that the caller must copy.
 func (u *unpacker) lendText() []byte {

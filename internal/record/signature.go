@@ -1,6 +1,7 @@
 package record
 
 import (
+	"bytes"
 	"crypto/ed25519"
 
 	"github.com/tallyhall/tallyhall/internal/signatures"
@@ -20,6 +21,11 @@ type Signing struct {
 // NewSigning returns that of a message which has been worked out already.
 func NewSigning(key ed25519.PublicKey, message Digest, signature []byte) Signing {
 	return Signing{key, message, signature}
+}
+
+// Equal reports whether two have the same key, message and signature.
+func (s *Signing) Equal(other *Signing) bool {
+	return s.message == other.message && bytes.Equal(s.key, other.key) && bytes.Equal(s.signature, other.signature)
 }
 
 func (s *Signing) claim() signatures.Claim {

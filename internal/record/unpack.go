@@ -17,6 +17,7 @@ type unpacker struct {
 	load
 	cursor
 
+	room    *Room
 	total   int      // bytes of the batch
 	said    []byte   // the short texts so far
 	numbers []uint64 // the latest column
@@ -93,13 +94,13 @@ func unpackList[T any](u *unpacker, least int, unpack func(*T)) []T {
 var unpackers = sync.Pool{New: func() any { return new(unpacker) }}
 
 // unpack returns nil unless data is one whole batch.
-func unpack(data []byte) *Batch {
+func (r *Room) unpack(data []byte) *Batch {
 	u := unpackers.Get().(*unpacker)
 	defer func() {
 		*u = unpacker{bitReader: bitReader{data: u.data}, said: u.said[:0], numbers: u.numbers}
 		unpackers.Put(u)
 	}()
-	u.rest, u.total = data, len(data)
+	u.rest, u.total, u.room = data, len(data), r
 	version, from, height := u.byte(), u.number(), u.number()
 	plain := u.take(int(u.number()))
 	if u.failed() || version != Version || from > math.MaxUint16 {
@@ -107,7 +108,7 @@ func unpack(data []byte) *Batch {
 	}
 	u.start(u.rest)
 	u.rest, u.height = plain, height
-	b := &Batch{From: Validator(from), Height: height, Hello: u.flag()}
+	b := &Batch{From: Validator(from), Height: height, Hello: u.flag(), Model: u.text()}
 	b.Requests = u.requests()
 	b.Health = unpackList(u, leastRecord, func(r *Health) {
 		r.Trouble, r.Backlog = Trouble(u.byte()), time.Duration(min(u.number(), math.MaxInt32))*time.Millisecond
@@ -183,18 +184,17 @@ func (u *unpacker) commits() []Commit {
 	if hearings == nil {
 		return nil
 	}
-	list, usual := make([]Commit, len(hearings)), make([][leastHidden]byte, len(hearings))
+	list, usual := u.room.forCommits(len(hearings)), u.room.forHidden(len(hearings)*leastHidden)
 	for i, hearing := range hearings {
 		r := &list[i]
-		if r.Hearing = HearingID(hearing); !u.flag() {
-			if hidden := u.take(leastHidden); hidden != nil {
-				usual[i], r.Hidden = [leastHidden]byte(hidden), usual[i][:]
-			}
+		if *r = (Commit{Hearing: HearingID(hearing)}); !u.flag() {
+			r.Hidden = append(usual[i*leastHidden:][:0:leastHidden], u.take(leastHidden)...)
 			continue
 		}
 		if u.flag() {
 			steps := int(min(u.small(0), uint64(u.total)))
-			r.Hidden = append(usual[i][:0], u.take(leastHidden+steps*hiddenStep)...)
+			hidden := u.take(leastHidden + steps*hiddenStep)
+			r.Hidden = append(u.room.forHidden(len(hidden))[:0], hidden...)
 		} else {
 			r.Hidden = u.random()
 		}
@@ -211,9 +211,9 @@ func (u *unpacker) reveals() []Reveal {
 	if len(salts) == 0 {
 		return nil
 	}
-	list := make([]Reveal, len(hearings))
+	list := u.room.forReveals(len(hearings))
 	for i, hearing := range hearings {
-		list[i].Hearing, list[i].Salt = HearingID(hearing), Salt(salts[i*len(Salt{}):])
+		list[i] = Reveal{Hearing: HearingID(hearing), Salt: Salt(salts[i*len(Salt{}):])}
 	}
 	for i, read := range u.alike(len(list)) {
 		list[i].Read = Sources(read)
@@ -254,11 +254,15 @@ func (u *unpacker) explanation() *Explanation {
 		source, address, readAt, passage, cut := u.small(1), u.lendText(), unpackStep(u, &u.unix), u.lendText(), u.flag()
 		e.Evidence[i], texts = Evidence{Source: uint8(source), ReadAt: readAt, Cut: cut}, append(texts, address, passage)
 	}
-	together(texts...)
+	Together(texts...)
 	for i := range e.Evidence {
-		e.Evidence[i].Address, e.Evidence[i].Passage = asString(texts[1+2*i]), asString(texts[2+2*i])
+		e.Evidence[i].Address, e.Evidence[i].Passage = AsString(texts[1+2*i]), AsString(texts[2+2*i])
 	}
 	e.Wording, e.Gaps = texts[0], u.gaps()
+	if u.flag() {
+		e.Transcript = new(TranscriptDigest)
+		u.fixed(e.Transcript[:])
+	}
 	return e
 }
 

@@ -45,6 +45,8 @@ type Explanation struct {
 	Wording  []byte   // the answer as abridged JSON, for the fields that no rule checks
 	Evidence []Evidence
 	Gaps     []Gap
+
+	Transcript *TranscriptDigest // of the pages behind the evidence, if the vote may pay or is on an appeal
 }
 
 // Evidence is what one source said.
@@ -88,7 +90,7 @@ func (e *Explanation) Shortened() *Explanation {
 	if e.Excess() <= 0 {
 		return e
 	}
-	short := &Explanation{Wording: e.Wording, Evidence: slices.Clone(e.Evidence), Gaps: slices.Clone(e.Gaps)}
+	short := &Explanation{Wording: e.Wording, Evidence: slices.Clone(e.Evidence), Gaps: slices.Clone(e.Gaps), Transcript: e.Transcript}
 	for i := len(short.Evidence) - 1; i >= 0 && short.Excess() > 0; i-- {
 		short.Evidence[i].Passage = ""
 	}

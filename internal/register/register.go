@@ -58,8 +58,8 @@ type Page struct {
 
 const ringLeaf, readingLeaf = 0, 1
 
-// Archived reports whether a question ended below a height.
-type Archived func(id record.QuestionID, height uint64) bool
+// Archived reports whether a question ended before the block whose page is being made.
+type Archived func(record.QuestionID) bool
 
 // New returns an empty register, with room for two to the power of depth.
 func New(depth int, archived Archived) *Register {
@@ -143,7 +143,7 @@ func (r *Register) look(h *hall.Hall, batches []record.Verified, effects *hall.E
 	looks := newShares(h, blockLooks, leastLooks)
 	for _, batch := range batches {
 		for _, id := range batch.Looks[:looks.take(batch.From, len(batch.Looks))] {
-			if !r.enter(h, id) && !r.archived(id, effects.Now.Height) {
+			if !r.enter(h, id) && !r.archived(id) {
 				unknown = append(unknown, id)
 			}
 		}

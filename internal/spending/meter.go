@@ -43,6 +43,7 @@ type Meter struct {
 	Totals   Totals // as of that day, and of the last [Meter.Settle]
 	Asked    uint64 // questions and checks, this month
 	Readings []Reading
+	Seats    []uint64 // to which each validator has been called, this month
 }
 
 // A Reading is one validator's part of a meter, which is indexed by their numbers.
@@ -83,7 +84,7 @@ func (m *Meter) Turn(day Day) {
 		}
 	}
 	if newMonth {
-		m.Asked = 0
+		m.Asked, m.Seats = 0, nil
 	}
 	m.Day, m.Totals = day, m.On(day)
 }
@@ -94,7 +95,11 @@ func (m *Meter) Call(called []record.Validator) {
 		if lacking := int(v) + 1 - len(m.Readings); lacking > 0 {
 			m.Readings = append(m.Readings, make([]Reading, lacking)...)
 		}
+		if lacking := int(v) + 1 - len(m.Seats); lacking > 0 {
+			m.Seats = append(m.Seats, make([]uint64, lacking)...)
+		}
 		m.Readings[v].Called = m.Day
+		m.Seats[v]++
 	}
 }
 
@@ -122,21 +127,27 @@ func (m *Meter) Read(v record.Validator, report record.Spent) (more record.Token
 // Those who have left the network are still paid for, but vouch for nobody.
 func (m *Meter) Settle(member Members, liars int) {
 	today := m.sum(member, liars, func(r *Reading) record.Tokens { return r.Today })
-	month := m.sum(member, liars, func(r *Reading) record.Tokens { return r.Month })
+	month := m.sum(member, liars, monthOf)
 	t := &m.Totals
 	more := month.Over(t.Month)
 	t.Today, t.Month, t.Always = t.Today.Plus(today.Over(t.Today)), t.Month.Plus(more), t.Always.Plus(more)
 	t.Today = t.Today.AtMost(t.Month)
 }
 
-func (m *Meter) sum(member Members, liars int, of func(*Reading) record.Tokens) (sum record.Tokens) {
+func monthOf(r *Reading) record.Tokens { return r.Month }
+
+func (m *Meter) ceiling(member Members, liars int, of func(*Reading) record.Tokens) record.Tokens {
 	reports := make([]record.Tokens, 0, len(m.Readings))
 	for v := range m.Readings {
 		if member(record.Validator(v)) {
 			reports = append(reports, of(&m.Readings[v]))
 		}
 	}
-	most := ceiling(reports, liars)
+	return ceiling(reports, liars)
+}
+
+func (m *Meter) sum(member Members, liars int, of func(*Reading) record.Tokens) (sum record.Tokens) {
+	most := m.ceiling(member, liars, of)
 	for v := range m.Readings {
 		sum = sum.Plus(of(&m.Readings[v]).AtMost(most))
 	}

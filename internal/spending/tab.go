@@ -12,7 +12,7 @@ const (
 	// ReportEvery is how long a report waits for other records to travel with. It waits twice as long at most.
 	ReportEvery = time.Second
 
-	// maxHearings bounds those whose reveals are awaited. Forgetting one takes nothing off an application's meter.
+	// maxHearings bounds those that are remembered, since a seat may have to reveal twice. Forgetting one takes nothing off an application's meter.
 	maxHearings = 1 << 14
 )
 
@@ -90,9 +90,7 @@ func (t *Tab) Report(now time.Time, records *record.Records) {
 		reveal.Tokens = s.expected()
 		if early, _ := t.hearings.Peek(s.formerly); s.formerly != 0 {
 			reveal.Tokens = reveal.Tokens.Plus(early.expected())
-			t.hearings.Remove(s.formerly)
 		}
-		t.hearings.Remove(reveal.Hearing)
 	}
 	if waited := now.Sub(t.owedAt); waited < ReportEvery || waited < 2*ReportEvery && records.Len() == 0 {
 		return

@@ -113,7 +113,7 @@ func (s *Steering) seatRate() int {
 
 const (
 	spendingMemory = 4 * time.Second
-	frugalShare    = 60 // percent
+	frugalShare    = 80 // percent
 	frugalLeeway   = 2 * time.Second
 )
 

@@ -15,7 +15,7 @@ const wideCall = 64
 func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Question) {
 	called, seats := v.Seats(), want.seats
 	if v.OnWordings() && called <= wideCall {
-		seats = min(seats, 2*wideCall)
+		seats = max(min(seats, 2*wideCall), readers(waiting[0].Tally().Needs, v.ParentSeats()))
 	}
 	if s.putsOff(v, p, seats, waiting) {
 		return
@@ -26,12 +26,17 @@ func (s *Steering) seat(v *survey, p *plan, want want, waiting []*kernel.Questio
 	}
 	s.lane(p.Payer).Calls.note(v.Hearing, seats-called)
 	spare, urgent := s.haste(v, p, seats, want.needed, waiting[0])
+	p.Urgent = urgent
 	s.k.Hurry(v.Hearing, urgent)
 	s.lookAhead(v, seats)
 	s.markOverdue(v, p)
 	s.excuse(v, p, seats)
 	p.Stuck, p.Wanted = certificate.Moment{}, 0
 	s.callSeats(v.Hearing, seats, spare)
+	s.foretell(v.Hearing, p, &want.first)
+	if p.Weighed && called < mostReaders {
+		s.k.WeighEarly(v.Hearing) // so that the hearing on its text grows too
+	}
 	s.k.Demand() // On a quiet log, nothing else would show that a seat has yet to see its call.
 }
 
@@ -57,15 +62,18 @@ func (s *Steering) haste(v *survey, p *plan, seats, needed int, q *kernel.Questi
 // of a question that is slow to be accepted, and then has an appeal of its own or ahead of it.
 func (s *Steering) isUrgent(v *survey, p *plan, seats int, q *kernel.Question) bool {
 	switch {
-	case v.Limits().Thrifty, s.isUnhurried(v, q), v.WasParked(), s.pressed():
+	case v.Limits().Thrifty, s.isUnhurried(v, q), v.WasParked(), s.overworked():
 		return false
+	case kHotText > 0 && v.OnWordings():
+		return s.k.Docket(q) > s.settings.BusyDocket || v.Appeal()
 	case v.Appeal():
 		return seats <= wideCall
-	case seats > wideCall && !s.hot(q):
+	case seats > wideCall && !s.hot(q), s.followsHint(v, seats, q):
 		return false
 	}
 	hasText := v.Judged() && !p.Sure // One that starts sure has saved a call.
-	return v.Seats() > 0 || hasText || s.k.Docket(q) > 4*s.settings.BusyDocket
+	isLate := v.Seats() > 0 || q.Repeats() > 0 && s.wasClear(v.Hearing)
+	return isLate || hasText || s.k.Docket(q) > kBusy*s.settings.BusyDocket
 }
 
 // readsLean reports whether all the seats of a call should read no more sites than they must.
@@ -75,15 +83,25 @@ func (s *Steering) readsLean(v *survey, seats int, q *kernel.Question) bool {
 		return true
 	case v.Appeal():
 		return false
-	case seats > wideCall, s.hasSlack(v, q) && s.readsQuickly(v):
+	case seats > wideCall, s.hasSlack(v, q) && s.readsQuickly(v), s.followsHint(v, seats, q):
 		return true
 	}
 	return seats > s.settings.LeanAbove && !s.hot(q)
 }
 
-// quickReading is the most that a seat may usually take, apart from its trip to the log, for a site that it has left unread to cost little.
-// It waits for the slower of two readings in place of the middle one of three, which is about two fifths longer.
-const quickReading = 2500 * time.Millisecond
+const (
+	// A seat that leaves a site unread waits for the slower of two readings, in place of the middle one of three. That takes this percent of the time.
+	leanReading = 140
+	// quickReading is the most that a seat may usually take, apart from its trip to the log, for that to cost little.
+	quickReading = 2500 * time.Millisecond
+)
+
+// followsHint reports whether a call is the prompt one for a payout on a quiet contract. Its thirty seats' third sites
+// would save about as much time as the third sites of five seats save elsewhere.
+func (s *Steering) followsHint(v *survey, seats int, q *kernel.Question) bool {
+	isPrompt := v.Paying().Len() > 0 && v.count[answered] == 0 && seats > 2*v.Seats()
+	return isPrompt && s.k.Docket(q) <= s.settings.BusyDocket && s.readsQuickly(v)
+}
 
 func (s *Steering) readsQuickly(v *survey) bool {
 	g := s.is.Reading[v.Template()]

@@ -27,7 +27,7 @@ func (s *Steering) ForeseeDraws(height uint64, seed record.Digest) (duties []ker
 
 // callsAtOnce reports whether a new hearing will probably wait neither for its turn, nor for credit, nor in the models' queues.
 func (s *Steering) callsAtOnce() bool {
-	return s.is.Budget.Short <= 0 && s.is.Budget.Credit > 0 && s.is.Live < s.mostLive() && !s.pressed()
+	return s.is.Budget.Short <= 0 && s.is.Budget.Credit > 0 && s.is.Live < s.mostLive() && !s.overworked()
 }
 
 // firstCall returns how many seats a hearing that has none would call for a question, from which they are spare, and whether they are urgent.

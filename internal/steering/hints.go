@@ -1,6 +1,7 @@
 package steering
 
 import (
+	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/rules/count"
 )
@@ -16,7 +17,7 @@ func (s *Steering) heedHints(h *kernel.Hearing, p *plan) {
 	}
 }
 
-// weighEarly makes the first call of a hearing on a text, while its questions still wait on the count, and reports whether they do.
+// weighEarly calls the seats of a hearing on a text, while its questions still wait on the count, and reports whether they do.
 func (s *Steering) weighEarly(h *kernel.Hearing, p *plan) bool {
 	parent := s.k.Parent(h)
 	if parent == nil {
@@ -26,12 +27,17 @@ func (s *Steering) weighEarly(h *kernel.Hearing, p *plan) bool {
 	ladders := q.Ladders()
 	t, v := count.Tally{Ladders: ladders, Needs: ladders.Plain}, s.survey(h, p)
 	o := s.outlook(v, &t)
-	if h.Seats() == 0 && s.is.Budget.allows(h) {
-		needed, seats := s.call(v, &t, o, s.spare(v, q))
-		s.lane(s.k.WaitsAs(q)).Calls.note(h, seats)
+	var needed, seats int
+	if h.Seats() == 0 {
+		needed, seats = s.call(v, &t, o, s.spare(v, q))
+	}
+	if seats = max(seats, readers(t.Needs, parent.Seats())); seats > h.Seats() && s.is.Budget.allows(h) {
+		s.lane(s.k.WaitsAs(q)).Calls.note(h, seats-h.Seats())
+		s.k.Hurry(h, kHotText > 0 && s.k.Docket(q) > s.settings.BusyDocket)
 		s.lookAhead(v, seats)
 		s.excuse(v, p, seats)
 		s.callSeats(h, seats, needed)
+		s.foretell(h, p, &t)
 		v = s.survey(h, p)
 	}
 	if _, covered := o.suffice(v, &t); covered {
@@ -40,6 +46,18 @@ func (s *Steering) weighEarly(h *kernel.Hearing, p *plan) bool {
 	s.k.Hush(h, kernel.Hush{Commits: s.hush(v, t, false).Commits, Reveals: h.Seats()})
 	p.Alarm = s.now.Clock + shortPause
 	return true
+}
+
+// mostReaders is enough seats to do without three.
+const mostReaders = 15
+
+// readers returns the fewest seats that a hearing on a text should have, if that on its subject has so many. They are the same
+// validators, so a seat that is missing from one will be missing from the other. Those that have read need no page again.
+func readers(rungs ballot.Ladder, parentSeats int) int {
+	if rungs = rungs.UpTo(min(parentSeats, mostReaders)); len(rungs) > 0 {
+		return rungs.Top().Seats
+	}
+	return 0
 }
 
 // convictHinters benches those whose votes belie their hints.

@@ -18,7 +18,7 @@ const (
 
 // putsOff reports whether a call should wait for late seats, and if so has the survey note until when.
 func (s *Steering) putsOff(v *survey, p *plan, seats int, waiting []*kernel.Question) bool {
-	wait := min(Clock(seats-v.Seats()-promptSeats)*waitPerSeat, longestStall)
+	wait := min(Clock(seats-v.Seats()-max(promptSeats, kPrompt*oneIf(!s.frugal())))*waitPerSeat, longestStall)
 	if wait <= 0 || v.count[away] == 0 || s.holdsUpMany(v, waiting[0]) {
 		return false
 	}

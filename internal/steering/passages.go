@@ -16,14 +16,23 @@ func (s *Steering) close(h *kernel.Hearing, p *plan) {
 		s.k.Close(h, p.Unopened, 0, 0)
 		return
 	}
-	t, explainers := h.Waiting()[0].Tally(), 0
-	if !h.Explained(t.Agreed) && !s.expectsPassage(h, p) {
-		p.Explainer, explainers = 1+firstUnclosed(h, p), 1
-		if t.Revealed > t.Agreed.Len() { // One more seat might differ too.
-			explainers = few
-		}
+	t := h.Waiting()[0].Tally()
+	explainers := s.lacksPassages(h, p, &t)
+	if explainers > 0 {
+		p.Explainer = 1 + firstUnclosed(h, p)
 	}
 	s.k.Close(h, p.Unopened, explainers, h.LacksTexts(t.Agreed))
+}
+
+// lacksPassages returns how many of the next seats to be closed should be asked for theirs.
+func (s *Steering) lacksPassages(h *kernel.Hearing, p *plan, t *count.Tally) int {
+	switch {
+	case h.Explained(t.Agreed) || s.expectsPassage(h, p):
+		return 0
+	case t.Revealed > t.Agreed.Len(): // One more seat might differ too.
+		return few
+	}
+	return 1
 }
 
 // closesPlainly returns until when [Steering.close] would ask no seat of a hearing for anything but its reveal, if nothing new is revealed.

@@ -20,6 +20,7 @@ type plan struct {
 	Queued    bool       // and whether it then stood in the models' queues, or waited for credit
 	InLine    bool       // it has a place in its lane's [callQueue]
 	Sure      bool       // it was called with enough seats for a sure count
+	Urgent    bool       // its latest call was
 	Weighed   bool       // its leader's text has been put to a hearing
 	Passed    bool       // for some question
 	Crowd     bool       // many questions have waited on it at once,

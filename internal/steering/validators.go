@@ -154,8 +154,12 @@ func (s *Steering) members(yield func(record.Validator, *Validator) bool) {
 // dark reports whether so few validators can work that it is not worth calling any.
 func (s *Steering) dark() bool { return 5*s.is.Present < 2*s.k.Roster().Size() }
 
-// pressed reports whether most models have a queue, so that a spare seat would slow the others.
+// pressed reports whether most models have a queue.
 func (s *Steering) pressed() bool { return s.is.Pressure > s.is.Step.Usual/4 }
+
+// overworked reports whether that queue is so long that a spare seat would cost the others more than it saves.
+// Calls come a block at a time, so a model that is only nearly full has a short one.
+func (s *Steering) overworked() bool { return s.pressed() && s.is.Pressure > s.slowestReading()/4 }
 
 // Swamped reports whether the validators are so far behind with their work that some new questions
 // should be refused. A node does that by its own queue too, but a lying one would not.
@@ -194,7 +198,7 @@ func (s *Steering) drawLast() {
 	// While nearly all are away, it would only raise the bars for when they are back.
 	put(func(v *Validator) bool { return v.Away && !s.dark() })
 	put(func(v *Validator) bool { return v.Benched })
-	put(func(v *Validator) bool { return v.Late && !s.dark() })
+	put(func(v *Validator) bool { return v.Late && !s.dark() && (kLateAllow == 0 || !s.pressed() || s.now.Clock-v.Current-s.is.Pressure > Clock(kLateAllow)*time.Millisecond) })
 	s.k.DrawLast(ballot.SetOf(len(last), func(v int) bool { return last[v] }))
 }
 

@@ -166,6 +166,8 @@ func (s *Store) Checkpoint() ([]byte, error) {
 // Backup makes dir a copy of the store, as a crash just now might have left it. It
 // shares the store's files where it can, so it is quick, and writes may go on.
 func (s *Store) Backup(dir string) error {
+	s.pruning.Lock()
+	defer s.pruning.Unlock()
 	if err := s.fs.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
@@ -173,16 +175,21 @@ func (s *Store) Backup(dir string) error {
 	if err := s.backUpState(dir); err != nil {
 		return err
 	}
-	return s.BackUpHistory(dir)
+	return s.backUpHistory(dir)
 }
 
-// BackUpHistory is [Store.Backup] without the checkpoint and its shelf. Each part is copied before what it refers to.
+// BackUpHistory is [Store.Backup] without the checkpoint and its shelf.
 func (s *Store) BackUpHistory(dir string) error {
+	s.pruning.Lock()
+	defer s.pruning.Unlock()
+	return s.backUpHistory(dir)
+}
+
+// backUpHistory copies each part before what it refers to.
+func (s *Store) backUpHistory(dir string) error {
 	if err := cmp.Or(s.ids.Backup(s.fs.PathJoin(dir, idsDir)), s.Flush()); err != nil {
 		return err
 	}
-	s.expiring.RLock()
-	defer s.expiring.RUnlock()
 	if err := pebblefs.Checkpoint(s.db, s.fs.PathJoin(dir, databaseDir)); err != nil {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -87,7 +86,7 @@ func (s *Store) copyRecords(ctx context.Context, oldest, last uint64, to *sstabl
 	var size int
 	var coldErr error
 	var copied []byte // the last key. A block that was written again may have a record in two frames.
-	err := s.span(votes, oldest, func(it *pebble.Iterator) error {
+	err := s.span(votes, oldest, func(it cursor) error {
 		for more := it.First(); more && coldErr == nil; more = it.Next() {
 			height := numberIn(it.Key())
 			if height > last {

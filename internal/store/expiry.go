@@ -28,7 +28,7 @@ func (s *Store) recordedBefore(before time.Time) (oldest, last uint64, err error
 	if err != nil || oldest == 0 {
 		return 0, 0, err
 	}
-	err = s.span(levels, oldest, func(it *pebble.Iterator) error {
+	err = s.span(levels, oldest, func(it cursor) error {
 		for more := it.First(); more; more = it.Next() {
 			level, err := s.Level(numberIn(it.Key()))
 			if err != nil || level.Total.Unix >= before.UnixMilli() {
@@ -68,11 +68,12 @@ func (s *Store) removeExpired() error {
 	if err := s.Flush(); err != nil {
 		return err
 	}
-	s.expiring.Lock()
-	defer s.expiring.Unlock()
+	s.pruning.Lock()
+	defer s.pruning.Unlock()
 	if files, err = s.finishExpired(files); err != nil {
 		return err
 	}
+	s.readers.await()
 	return s.segments.Remove(files) // This may take seconds, and blocks are written meanwhile.
 }
 

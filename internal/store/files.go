@@ -12,8 +12,11 @@ import (
 var ErrNoFile = errors.New("it has too many open files")
 
 // ForClients returns the same store, for readers who can ask again or elsewhere. Where the store would
-// wait to open a segment, this returns [ErrNoFile]. [Store.Err] does not show that, so no error may be dropped.
-func (s *Store) ForClients() *Store { return &Store{shared: s.shared, reader: hasty{s.fs.Unwrap()}} }
+// wait to open a segment, this returns [ErrNoFile]. It also reads the archive, which may take seconds, and fail.
+// [Store.Err] shows neither, so no error may be dropped.
+func (s *Store) ForClients() *Store {
+	return &Store{shared: s.shared, reader: hasty{s.fs.Unwrap()}, forClients: true}
+}
 
 type hasty struct{ vfs.FS }
 

@@ -92,8 +92,6 @@ func (s *Store) Notices(ended, height uint64, visit func(Notices) bool) error {
 }
 
 func (s *Store) noticesFrom(ended, height uint64) (n Notices, found bool, err error) {
-	s.expiring.RLock()
-	defer s.expiring.RUnlock()
 	found, err = s.seek(numberKey(notices, ended, height), []byte{notices + 1}, func(_, address []byte) error {
 		_, payload, err := s.frame(address)
 		if err != nil {

@@ -55,8 +55,6 @@ func (w *writer) addRecord(r *Result) {
 
 // Record returns a result's whole vote record, or nil if it is no longer kept here.
 func (s *Store) Record(r Result) (whole []byte, err error) {
-	s.expiring.RLock()
-	defer s.expiring.RUnlock()
 	height, leaf := r.Location.Height, uint64(r.Leaf)
 	_, err = s.seek(numberKey(votes, height, leaf), numberKey(votes, height+1), func(_, address []byte) error {
 		file, rows, err := s.rows(address)
@@ -71,13 +69,23 @@ func (s *Store) Record(r Result) (whole []byte, err error) {
 
 // join returns the whole record that a row of some file stands for.
 func (s *Store) join(file segment.File, stored []byte) ([]byte, error) {
+	pieces := [][]byte{nil}
+	head, err := s.eachPart(file, stored, func(_ partPlace, part []byte) { pieces = append(pieces, part) })
+	if err != nil {
+		return nil, err
+	}
+	pieces[0] = head
+	return slices.Concat(pieces...), nil
+}
+
+// eachPart visits the parts of that record, and returns its head.
+func (s *Store) eachPart(file segment.File, stored []byte, visit func(partPlace, []byte)) (head []byte, _ error) {
 	var count uint64
 	stored, ok := cutNumbers(stored, &count)
-	pieces := [][]byte{nil}
 	for ; ok && count > 0; count-- {
 		var place partPlace
 		stored, ok = cutNumbers(stored, &place.frame, &place.row)
-		payload, err := s.segments.Read(s.reader, segment.Address{File: file, Offset: int64(place.frame)})
+		payload, err := s.read(segment.Address{File: file, Offset: int64(place.frame)})
 		if err != nil {
 			return nil, err
 		}
@@ -85,13 +93,12 @@ func (s *Store) join(file segment.File, stored []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		pieces = append(pieces, part.bytes)
+		visit(place, part.bytes)
 	}
 	if !ok {
 		return nil, errMalformed
 	}
-	pieces[0] = stored
-	return slices.Concat(pieces...), nil
+	return stored, nil
 }
 
 // NextRecorded returns the first height, from this one on, whose vote records

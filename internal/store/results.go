@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"math"
@@ -10,10 +11,12 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/store/lthash"
+	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
+	"github.com/tallyhall/tallyhall/internal/sums"
 )
 
-// A Location is what the hall needs to know of an ended question.
+// A Location says where a question ended, and which request asked it.
 type Location struct {
 	_       struct{} `cbor:",toarray"`
 	Seq     uint64   // its place in the order of ending, from 1
@@ -36,121 +39,106 @@ type Result struct {
 	Asker    string `cbor:"-"`
 	Contract string `cbor:"-"`
 	Rank     uint64 `cbor:"-"`
+	Gap      bool   `cbor:"-"` // it has a position and is undetermined, so it may have ended before those ahead of it
+	// Digest may be the statement's leaf, which spares Write a hash.
+	Digest record.Digest `cbor:"-"`
+
+	Facts sums.Facts `cbor:"-"`
 }
 
 // NewResult returns a result as Write takes it, but for its vote record.
 func NewResult(r *record.Result, seq, height uint64, leaf int, statement []byte) Result {
 	return Result{
 		Location: Location{Seq: seq, Height: height, Request: r.Request}, ID: r.Question, Leaf: leaf, Statement: statement,
-		Owner: r.Owner, Asker: r.Asked.App, Contract: r.Contract, Rank: r.Rank(seq),
+		Owner: r.Owner, Asker: r.Asked.App, Contract: r.Contract, Rank: r.Rank(seq), Gap: r.Position > 0 && !r.Final,
+		Facts: sums.FactsOf(seq, r),
 	}
+}
+
+// indexed returns its value in the index of ids.
+func (r *Result) indexed() ids.Value {
+	leaf := r.Digest
+	if leaf == (record.Digest{}) {
+		leaf = seal.Leaf(r.Statement)
+	}
+	return ids.NewValue(r.Location.Seq, r.Location.Request, leaf)
 }
 
 // Find returns the result of a question, if it has ended.
 func (s *Store) Find(id record.QuestionID) (_ Result, found bool, _ error) {
-	seqs, err := s.seqsOf(id)
-	if err != nil || seqs[0] == 0 {
+	values, err := s.Locate(id)
+	if err != nil || values[0].Seq() == 0 {
 		return Result{}, false, err
 	}
-	result, err := s.resultOf(id, seqs[0])
+	result, err := s.Result(values[0].Seq())
+	if err == nil && result.ID != id {
+		err = s.Fail(durable.Corruptf("result %d is indexed under another id", result.Location.Seq))
+	}
 	return result, err == nil, err
 }
 
-// Locate is a quicker [Store.Find], for the location alone.
-func (s *Store) Locate(id record.QuestionID) (_ Location, found bool, _ error) {
-	seqs, err := s.seqsOf(id)
-	if err != nil || seqs[0] == 0 {
-		return Location{}, false, err
-	}
-	location, err := s.locationOf(id, seqs[0])
-	return location, err == nil, err
-}
-
-func (s *Store) locationOf(id record.QuestionID, seq uint64) (Location, error) {
-	s.indexing.RLock()
-	location, isRecent := s.recent.get(seq)
-	s.indexing.RUnlock()
-	if isRecent {
-		return location, nil
-	}
-	result, err := s.resultOf(id, seq)
-	return result.Location, err
-}
-
-// LocateAll is a quicker [Store.Locate] for many questions. The location of one that is not found is zero.
-func (s *Store) LocateAll(ids []record.QuestionID) (map[record.QuestionID]Location, error) {
-	seqs, err := s.seqsOf(ids...)
-	if err != nil {
-		return nil, err
-	}
-	locations := make(map[record.QuestionID]Location, len(ids))
-	var ended []int
-	for i, id := range ids {
-		locations[id] = Location{}
-		if seqs[i] > 0 {
-			ended = append(ended, i)
-		}
-	}
-	slices.SortFunc(ended, func(i, j int) int { return cmp.Compare(seqs[i], seqs[j]) }) // so that no frame is read twice
-	for _, i := range ended {
-		if locations[ids[i]], err = s.locationOf(ids[i], seqs[i]); err != nil {
-			return nil, err
-		}
-	}
-	return locations, nil
-}
-
-func (s *Store) seqsOf(ids ...record.QuestionID) ([]uint64, error) {
+// Locate returns what the index of ids has for each question, or zero for one that has not ended. It reads no result.
+func (s *Store) Locate(questions ...record.QuestionID) ([]ids.Value, error) {
 	if !s.using.TryRLock() {
 		return nil, ErrClosed
 	}
 	defer s.using.RUnlock()
 	s.indexing.RLock()
 	defer s.indexing.RUnlock()
-	seqs, err := s.ids.Find(ids...)
-	return seqs, cmp.Or(s.Fail(err), s.Err()) // After any failure a write may be missing, so "not found" would be a guess.
+	values, err := s.ids.Find(questions...)
+	return values, cmp.Or(s.Fail(err), s.Err()) // After any failure a write may be missing, so "not found" would be a guess.
 }
 
-func (s *Store) resultOf(id record.QuestionID, seq uint64) (Result, error) {
-	result, err := s.Result(seq)
-	if err == nil && result.ID != id {
-		err = s.Fail(durable.Corruptf("result %d is indexed under another id", seq))
-	}
-	return result, err
-}
-
-// An IDSum is what a checkpoint says of the index of ids. With it the index can be checked without any segment.
-type IDSum struct {
-	_       struct{} `cbor:",toarray"`
-	Through uint64   // the seq of the last result in it
-	Sum     lthash.Sum
-}
-
-// Add takes one more result, in any order.
-func (s *IDSum) Add(id record.QuestionID, seq uint64) {
-	s.Through = max(s.Through, seq)
-	s.Sum.Add(record.Hash("id", id[:], record.Number(seq)))
-}
-
-// SumIDs reads the whole index, and sums the results up to a seq. It calls rest now and then, and stops at its error.
-func (s *Store) SumIDs(through uint64, rest func() error) (sum IDSum, _ error) {
-	const betweenRests = 256
-	var visited int
+// EachID visits the index's results up to a seq, in no order. It stops at visit's error, which does not fail the store.
+func (s *Store) EachID(through uint64, visit func(record.QuestionID, ids.Value) error) error {
 	var stopped error
-	err := s.ids.Each(func(id record.QuestionID, seq uint64) error {
-		if seq <= through {
-			sum.Add(id, seq)
-		}
-		visited++
-		if visited%betweenRests == 0 {
-			stopped = rest()
+	err := s.ids.Each(func(id record.QuestionID, v ids.Value) error {
+		if v.Seq() <= through {
+			stopped = visit(id, v)
 		}
 		return stopped
 	})
 	if stopped != nil {
-		return sum, stopped
+		return stopped
 	}
-	return sum, s.Fail(err)
+	return s.Fail(err)
+}
+
+// SumIDs reads the whole index, and sums the results up to a seq. It calls rest now and then, and stops at its error.
+func (s *Store) SumIDs(through uint64, rest func() error) (sum ids.Sum, _ error) {
+	const betweenRests = 256
+	err := s.EachID(through, func(id record.QuestionID, v ids.Value) error {
+		sum.Add(id, v)
+		if sum.Count%betweenRests == 0 {
+			return rest()
+		}
+		return nil
+	})
+	return sum, err
+}
+
+// LastOfOwners returns the seq of each owner's last result, up to a given one.
+func (s *Store) LastOfOwners(through uint64) (map[string]uint64, error) {
+	onDisk, diskErr := s.namesAfter([]byte{byOwner})
+	archived, err := s.namesAfter([]byte{packsOf, byOwner})
+	last := map[string]uint64{}
+	for _, owner := range slices.Concat(onDisk, archived) {
+		err = cmp.Or(err, s.OfOwner(owner, through+1, func(seq uint64) bool { last[owner] = seq; return false }))
+	}
+	return last, cmp.Or(diskErr, err)
+}
+
+// namesAfter returns each name that follows a prefix in the keys on the disk.
+func (s *Store) namesAfter(prefix []byte) (names []string, err error) {
+	err = s.onDisk(&pebble.IterOptions{LowerBound: prefix}, func(it *pebble.Iterator) error {
+		for more := it.First(); more && bytes.HasPrefix(it.Key(), prefix); {
+			end := len(prefix) + 1 + int(it.Key()[len(prefix)])
+			names = append(names, string(it.Key()[len(prefix)+1:end]))
+			more = it.SeekGE(append(bytes.Clone(it.Key()[:end]), pastAll...))
+		}
+		return nil
+	})
+	return names, err
 }
 
 // Result returns the result with a sequence number that the store gave out.
@@ -177,7 +165,7 @@ func (s *Store) ResultAfter(seq uint64) (next Result, err error) {
 // After visits the results that follow seq in the order of ending, for as long
 // as visit returns true.
 func (s *Store) After(seq uint64, visit func(Result) bool) error {
-	return s.span(results, seq, func(it *pebble.Iterator) error {
+	return s.span(results, seq, func(it cursor) error {
 		for more := it.SeekGE(append(numberKey(results, seq), 0)); more; more = it.Next() {
 			_, rows, err := s.rows(it.Value())
 			if err != nil {
@@ -194,7 +182,7 @@ func (s *Store) After(seq uint64, visit func(Result) bool) error {
 
 // Among visits the results with some rising sequence numbers, and reads no frame twice. It passes over a number that none has.
 func (s *Store) Among(seqs []uint64, visit func(Result) bool) error {
-	return s.span(results, 0, func(it *pebble.Iterator) error {
+	return s.span(results, 0, func(it cursor) error {
 		for len(seqs) > 0 && it.SeekGE(numberKey(results, seqs[0])) {
 			_, rows, err := s.rows(it.Value())
 			if err != nil {
@@ -214,7 +202,7 @@ func (s *Store) Among(seqs []uint64, visit func(Result) bool) error {
 // Before visits the results that come before seq, newest first, for as long as
 // visit returns true.
 func (s *Store) Before(seq uint64, visit func(Result) bool) error {
-	return s.span(results, 0, func(it *pebble.Iterator) error {
+	return s.span(results, 0, func(it cursor) error {
 		for more := seekHolder(it, numberKey(results, seq)); more; more = it.Prev() {
 			_, rows, err := s.rows(it.Value())
 			if err != nil {
@@ -231,7 +219,7 @@ func (s *Store) Before(seq uint64, visit func(Result) bool) error {
 }
 
 // seekHolder is for keys that each stand for a run of numbers, and end in its last. It goes to the highest that may hold one below key's.
-func seekHolder(it *pebble.Iterator, key []byte) bool {
+func seekHolder(it cursor, key []byte) bool {
 	if it.SeekGE(key) {
 		return true
 	}
@@ -249,14 +237,14 @@ func visitRows(rows []row, visit func(Result) bool) (more bool, _ error) {
 }
 
 // named lends an iterator over the keys of one name in a table.
-func (s *Store) named(table byte, name string, use func(*pebble.Iterator) error) error {
+func (s *Store) named(table byte, name string, use func(cursor) error) error {
 	return s.iterate(&pebble.IterOptions{LowerBound: nameKey(table, name, 0), UpperBound: append(nameKey(table, name, math.MaxUint64), 0)}, use)
 }
 
 // OfOwner visits the sequence numbers below seq of the results on one owner's
 // contracts, newest first, for as long as visit returns true.
 func (s *Store) OfOwner(owner string, seq uint64, visit func(seq uint64) bool) error {
-	return s.named(byOwner, owner, func(it *pebble.Iterator) error {
+	return s.named(byOwner, owner, func(it cursor) error {
 		for more := seekHolder(it, nameKey(byOwner, owner, seq)); more; more = it.Prev() {
 			for _, owned := range slices.Backward(seqsIn(it.Value())) {
 				if owned < seq && !visit(owned) {
@@ -270,7 +258,7 @@ func (s *Store) OfOwner(owner string, seq uint64, visit func(seq uint64) bool) e
 
 // NextOfOwner returns the first sequence number above seq of a result on one owner's contracts, or 0.
 func (s *Store) NextOfOwner(owner string, seq uint64) (next uint64, err error) {
-	err = s.named(byOwner, owner, func(it *pebble.Iterator) error {
+	err = s.named(byOwner, owner, func(it cursor) error {
 		if it.SeekGE(append(nameKey(byOwner, owner, seq), 0)) {
 			owned := seqsIn(it.Value())
 			i, _ := slices.BinarySearch(owned, seq+1)
@@ -284,13 +272,13 @@ func (s *Store) NextOfOwner(owner string, seq uint64) (next uint64, err error) {
 // SeqsOfApp returns the first so many sequence numbers above seq of the results on an application's contracts, and of what it asked. A few others may be among them.
 func (s *Store) SeqsOfApp(app string, seq uint64, most int) ([]uint64, error) {
 	var owned, asked []uint64
-	errOwned := s.named(byOwner, app, func(it *pebble.Iterator) error {
+	errOwned := s.named(byOwner, app, func(it cursor) error {
 		for more := it.SeekGE(append(nameKey(byOwner, app, seq), 0)); more && len(owned) < most; more = it.Next() {
 			owned = append(owned, slices.DeleteFunc(seqsIn(it.Value()), func(own uint64) bool { return own <= seq })...)
 		}
 		return nil
 	})
-	errAsked := s.named(byApp, app, func(it *pebble.Iterator) error {
+	errAsked := s.named(byApp, app, func(it cursor) error {
 		for more := it.SeekGE(nameKey(byApp, app, seq)); more && len(asked) < most; more = it.Next() {
 			asked = append(asked, 1+lastNumberIn(it.Key()))
 		}
@@ -316,21 +304,21 @@ func (s *Store) NextOfApp(app string, seq uint64) (next uint64, err error) {
 // OnContract visits a contract's results whose [record.Result.Rank] is above
 // the given one, in that order, for as long as visit returns true.
 func (s *Store) OnContract(contract string, rank uint64, visit func(Result) bool) error {
-	return s.named(byContract, contract, func(it *pebble.Iterator) error {
-		it.SeekGE(append(nameKey(byContract, contract, rank), 0))
+	return s.named(byContract, contract, func(it cursor) error {
+		it.SeekGE(nameKey(byContract, contract, max(rank, rank+1))) // If the disk has this very key, the archive is not asked.
 		return s.visitListed(it, it.Next, visit)
 	})
 }
 
 // DownContract is [Store.OnContract] the other way: downward, from below the given rank.
 func (s *Store) DownContract(contract string, rank uint64, visit func(Result) bool) error {
-	return s.named(byContract, contract, func(it *pebble.Iterator) error {
+	return s.named(byContract, contract, func(it cursor) error {
 		it.SeekLT(nameKey(byContract, contract, rank))
 		return s.visitListed(it, it.Prev, visit)
 	})
 }
 
-func (s *Store) visitListed(it *pebble.Iterator, step func() bool, visit func(Result) bool) error {
+func (s *Store) visitListed(it cursor, step func() bool, visit func(Result) bool) error {
 	for more := it.Valid(); more; more = step() {
 		seq, _ := binary.Uvarint(it.Value())
 		if result, err := s.Result(seq); err != nil || !visit(result) {

@@ -56,7 +56,7 @@ func (s *Store) frame(address []byte) (at segment.Address, payload []byte, err e
 	if err := record.Decode(address, &at); err != nil {
 		return at, nil, err
 	}
-	payload, err = s.segments.Read(s.reader, at)
+	payload, err = s.read(at)
 	return at, payload, err
 }
 

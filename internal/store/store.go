@@ -10,12 +10,16 @@
 // from the checkpoint writes the same again.
 //
 //	writing     write.go rows.go
-//	reading     results.go levels.go notices.go records.go files.go examine.go
-//	letting go  expiry.go cold.go limiter.go
+//	reading     results.go levels.go notices.go records.go files.go sums.go
+//	checking    examine.go checking.go
+//	letting go  expiry.go cold.go limiter.go readers.go
+//	an archive  catalog.go packing.go moving.go cursor.go adopting.go
+//	leaping     hole.go
 //	the state   checkpoint.go
 package store
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -24,21 +28,23 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/store/archive"
 	"github.com/tallyhall/tallyhall/internal/store/ids"
 	"github.com/tallyhall/tallyhall/internal/store/pebblefs"
 	"github.com/tallyhall/tallyhall/internal/store/segment"
 	"github.com/tallyhall/tallyhall/internal/store/shelf"
 )
 
-// Every key starts with its table. A frame's kind is the table of the key that finds it.
+// Every key starts with its table, which is one of these or [sums.Table]. A frame's kind is the table of the key that finds it.
 const (
 	byApp      = 'a' // application, results before an event of its own that byOwner lacks → nothing
-	byContract = 'c' // contract, rank → seq
+	byContract = 'c' // contract, rank → seq, and one more byte for a gap
 	notices    = 'e' // results before a block, its height → the frame of its notices; pruned
 	lacking    = 'g' // height → nothing, while its vote records or notices are yet to be fetched
 	spotless   = 'k' // height → nothing
@@ -47,6 +53,11 @@ const (
 	results    = 'r' // the last seq in a frame of results → that frame
 	seals      = 's' // height → the frame of its signature
 	votes      = 'v' // height, the last leaf in a frame of vote records → that frame; pruned
+
+	floorKey = 'F' // → the floor
+	holeKey  = 'H' // → the Hole
+	packsOf  = 'L' // a list → the packs below the floor that have keys of it
+	catalog  = 'P' // a pack's number → that pack
 )
 
 // What a store's directory holds of history.
@@ -59,7 +70,8 @@ const (
 // A Store is safe for concurrent use.
 type Store struct {
 	*shared
-	reader vfs.FS // opens segments to be read
+	reader     vfs.FS // opens segments to be read
+	forClients bool
 }
 
 // shared is what a store has in common with its view for clients.
@@ -69,12 +81,18 @@ type shared struct {
 	Halt func(error)
 	// Shelf is as of the checkpoint when the store opens. The replica alone changes it.
 	Shelf *shelf.Shelf
+	// Archive, if there is one, is set before the store is used.
+	Archive *archive.Archive
 
 	fs       vfs.FS
 	dir      string
 	db       *pebble.DB
 	segments *segment.Dir
 	ids      *ids.Index
+	floor    atomic.Pointer[floor]
+	hole     atomic.Pointer[Hole]
+	readers  readers
+	panicked atomic.Bool // see [Store.Rescue]
 	fate     context.Context
 	fail     context.CancelCauseFunc
 
@@ -83,11 +101,11 @@ type shared struct {
 	saving sync.Mutex // held while the checkpoint and the shelf on disk differ
 
 	// These are taken in this order.
-	expiring sync.RWMutex // so that no segment of records goes while it is read
+	pruning  sync.Mutex // so that nothing goes during a backup, and the floor and the hole move in turn
 	writing  sync.Mutex
 	indexing sync.RWMutex // held while the database has results that the index of ids lacks
 	writer   writer
-	recent   recent // under indexing
+	summing  summing
 }
 
 // Open opens the store in dir, or makes one. The real disk is [vfs.Default].
@@ -103,11 +121,15 @@ func unopened(fs vfs.FS, dir string) *Store {
 	fs = pebblefs.Patient(fs)
 	s := &Store{shared: &shared{Halt: func(err error) { panic(err) }, fs: fs, dir: dir}, reader: fs}
 	s.fate, s.fail = context.WithCancelCause(context.Background())
+	s.readers.current.Store(new(sync.RWMutex))
 	return s
 }
 
 func (s *Store) open() error {
 	if err := s.openHistory(); err != nil {
+		return s.Fail(err)
+	}
+	if err := s.openSums(); err != nil {
 		return s.Fail(err)
 	}
 	return s.openShelf()
@@ -126,15 +148,29 @@ func (s *Store) openHistory() (err error) {
 	if s.db, err = pebblefs.Open(path, options); err != nil {
 		return err
 	}
-	last, err := s.last(results, math.MaxUint64)
-	if err != nil {
+	if err := s.openBounds(); err != nil {
 		return err
 	}
-	if s.ids, err = ids.Open(s.fs, s.fs.PathJoin(s.dir, idsDir), s, last); err != nil {
+	return s.openIDs()
+}
+
+// openIDs gives the index the results on the disk that its tables lack. Those must have all that the disk has not.
+func (s *Store) openIDs() error {
+	elsewhere := s.Dropped()
+	if hole := s.Hole(); hole.Exists() && hole.Last.Total.Ended > hole.After.Total.Ended {
+		elsewhere = hole.Last.Total.Ended
+	}
+	last, err := s.last(results, math.MaxUint64)
+	if err != nil && !IsElsewhere(err) {
 		return err
+	}
+	if s.ids, err = ids.Open(s.fs, s.fs.PathJoin(s.dir, idsDir), s, max(last, elsewhere)); err != nil {
+		return err
+	} else if s.ids.Last() < elsewhere {
+		return durable.Corruptf("its index of ids lacks results that are not on this disk")
 	}
 	return s.After(s.ids.Last(), func(r Result) bool {
-		s.ids.Add(r.ID, r.Location.Seq)
+		s.ids.Add(r.ID, r.indexed())
 		return true
 	})
 }
@@ -164,9 +200,9 @@ func (s *Store) Done() <-chan struct{} { return s.fate.Done() }
 func (s *Store) Err() error { return context.Cause(s.fate) }
 
 // Fail ends the store with err, if there is one, and returns [Store.Err]. If
-// err proves corruption, that is a [*durable.Damage]. [ErrNoFile] ends nothing.
+// err proves corruption, that is a [*durable.Damage]. [ErrNoFile] ends nothing, and nor does history that [IsElsewhere].
 func (s *Store) Fail(err error) error {
-	if err == nil || errors.Is(err, ErrNoFile) {
+	if err == nil || errors.Is(err, ErrNoFile) || IsElsewhere(err) {
 		return err
 	}
 	s.fail(durable.Failure(s.dir, err))
@@ -229,7 +265,7 @@ func (s *Store) get(key []byte, read func(value []byte) error) (found bool, err 
 
 // seek lends to read the first key in a range, and its value.
 func (s *Store) seek(from, below []byte, read func(key, value []byte) error) (found bool, err error) {
-	err = s.iterate(&pebble.IterOptions{LowerBound: from, UpperBound: below}, func(it *pebble.Iterator) error {
+	err = s.iterate(&pebble.IterOptions{LowerBound: from, UpperBound: below}, func(it cursor) error {
 		found = it.First()
 		if !found {
 			return nil
@@ -240,15 +276,35 @@ func (s *Store) seek(from, below []byte, read func(key, value []byte) error) (fo
 }
 
 // span lends an iterator over one table, from the key that starts with a number.
-func (s *Store) span(table byte, from uint64, use func(*pebble.Iterator) error) error {
+func (s *Store) span(table byte, from uint64, use func(cursor) error) error {
 	return s.iterate(&pebble.IterOptions{LowerBound: numberKey(table, from), UpperBound: []byte{table + 1}}, use)
 }
 
-func (s *Store) iterate(options *pebble.IterOptions, use func(*pebble.Iterator) error) error {
+// iterate lends a cursor over part of one table, wherever its keys are.
+func (s *Store) iterate(options *pebble.IterOptions, use func(cursor) error) error {
+	lower, upper, hole := options.LowerBound, options.UpperBound, s.Hole()
+	return s.onDisk(options, func(disk *pebble.Iterator) error {
+		if strings.IndexByte(packedTables, lower[0]) < 0 {
+			return use(disk)
+		}
+		var it cursor = disk
+		if floor := s.floor.Load(); floor.Packs > 0 { // It is at least as high as the iterator has it.
+			it = &joined{store: s, floor: floor, disk: disk, lower: lower, upper: upper}
+		}
+		if hole = hole.covering(s.Hole()); hole.Exists() { // It may have changed while the iterator was made.
+			from, below := hole.keysLike(lower)
+			it = &wary{cursor: it, lower: lower, upper: upper, from: from, below: below}
+		}
+		return cmp.Or(use(it), it.Error())
+	})
+}
+
+func (s *Store) onDisk(options *pebble.IterOptions, use func(*pebble.Iterator) error) error {
 	if !s.using.TryRLock() {
 		return ErrClosed
 	}
 	defer s.using.RUnlock()
+	defer s.readers.enter().RUnlock()
 	if err := s.Err(); err != nil {
 		return err // a write may be missing, so "not found" would be a guess
 	}
@@ -256,12 +312,13 @@ func (s *Store) iterate(options *pebble.IterOptions, use func(*pebble.Iterator) 
 	if err != nil {
 		return s.Fail(err)
 	}
-	return s.Fail(errors.Join(use(it), it.Close()))
+	err = use(it)
+	return s.Fail(cmp.Or(it.Close(), err))
 }
 
 // first returns the number that starts a table's first key from the given one on, or 0.
 func (s *Store) first(table byte, from uint64) (n uint64, err error) {
-	err = s.span(table, from, func(it *pebble.Iterator) error {
+	err = s.span(table, from, func(it cursor) error {
 		if it.First() {
 			n = numberIn(it.Key())
 		}
@@ -272,7 +329,7 @@ func (s *Store) first(table byte, from uint64) (n uint64, err error) {
 
 // last returns the number that starts a table's last key below the given one, or 0.
 func (s *Store) last(table byte, below uint64) (n uint64, err error) {
-	err = s.span(table, 0, func(it *pebble.Iterator) error {
+	err = s.span(table, 0, func(it cursor) error {
 		if it.SeekLT(numberKey(table, below)) {
 			n = numberIn(it.Key())
 		}

@@ -64,8 +64,7 @@ func has(t *testing.T, s *Store, height uint64) bool {
 		got.Seals = map[uint64][]byte{height - 1: signature}
 	}
 	for _, r := range want.Results {
-		if location, found, _ := s.Locate(r.ID); found {
-			result, err := s.Result(location.Seq)
+		if result, found, err := s.Find(r.ID); found || err != nil {
 			must(t, err)
 			result.Record, err = s.Record(result)
 			must(t, err)
@@ -183,7 +182,7 @@ func TestAFullDiskEndsTheStore(t *testing.T) {
 		t.Errorf("saving a checkpoint: got %v", err)
 	}
 	<-s.Done()
-	if _, _, err := s.Locate(record.QuestionID{}); err == nil {
+	if _, err := s.Locate(record.QuestionID{}); err == nil {
 		t.Error("a failed store still says that a question has not ended")
 	}
 	full.Store(false)
@@ -279,7 +278,7 @@ func TestPowerLossWithoutACheckpointLeavesWholeBlocks(t *testing.T) {
 		crashed := open(t, disk.CrashClone(vfs.CrashCloneCfg{}))
 		survived, _ = crashed.LastApplied()
 		for h := uint64(1); h <= height; h++ {
-			if _, found, err := crashed.Locate(idOf(h * each)); err != nil || found != (h <= survived) {
+			if _, found, err := crashed.Find(idOf(h * each)); err != nil || found != (h <= survived) {
 				t.Fatalf("%d blocks are left, and block %d's last question gives %v, %v", survived, h, found, err)
 			}
 		}
@@ -310,7 +309,7 @@ func TestAnApplicationsNextEventIsFoundByTheIndex(t *testing.T) {
 	}
 }
 
-func TestOnlyARecentQuestionIsLocatedWithoutItsFrame(t *testing.T) {
+func TestAQuestionIsLocatedWithoutItsFrame(t *testing.T) {
 	var opened atomic.Int64
 	s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpOpen && strings.HasSuffix(op.Path, ".seg") {
@@ -319,11 +318,12 @@ func TestOnlyARecentQuestionIsLocatedWithoutItsFrame(t *testing.T) {
 		return nil
 	})))
 	defer s.Close()
-	old, late := block(1), block(1+uint64(len(s.recent))*recentPage/2) // One takes the other's place.
-	must(t, cmp.Or(s.Write(old), s.Write(late)))
-	for frames, r := range []Result{late.Results[0], old.Results[0]} {
-		if got, _, err := s.Locate(r.ID); got != r.Location || opened.Load() != int64(frames) {
-			t.Errorf("result %d is at %+v, after %d frames: %v", r.Location.Seq, got, opened.Load(), err)
-		}
+	b := block(1)
+	must(t, s.Write(b))
+	r := b.Results[0]
+	got, err := s.Locate(r.ID)
+	must(t, err)
+	if got[0].Seq() != r.Location.Seq || !got[0].AskedBy(r.Location.Request) || got[0].AskedBy(record.Digest{31: 7}) || opened.Load() > 0 {
+		t.Errorf("result %d has the value %x, after %d frames", r.Location.Seq, got[0], opened.Load())
 	}
 }

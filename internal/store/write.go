@@ -29,7 +29,10 @@ const resultFrameBytes, recordFrameBytes = 16 << 10, 56 << 10
 
 // Write adds a block, all at once. It can be read as soon as Write returns.
 // A block may be written again, but no result before all that precede it.
-func (s *Store) Write(b Block) error {
+func (s *Store) Write(b Block) error { return s.write(b, nil) }
+
+// write changes the hole in the same step, if one is given.
+func (s *Store) write(b Block, hole *Hole) error {
 	if !s.using.TryRLock() {
 		return ErrClosed
 	}
@@ -39,16 +42,12 @@ func (s *Store) Write(b Block) error {
 	if err := s.Err(); err != nil {
 		return err
 	}
-	w := &s.writer
-	w.batch, w.err = s.db.NewBatch(), nil
-	defer w.batch.Close()
-	w.addLevel(&b)
-	w.addResults(b.Results)
-	w.addLists(b.Results)
-	w.addRecords(b.Results)
-	w.addNotices(&b.Notices)
-	for _, height := range slices.Sorted(maps.Keys(b.Seals)) {
-		w.addFrame(segment.Results, height, numberKey(seals, height), b.Seals[height])
+	w, batch := &s.writer, s.db.NewBatch()
+	defer batch.Close()
+	w.batch, w.err = batch, nil
+	w.add(&b, s.Floor())
+	if hole != nil {
+		w.set([]byte{holeKey}, record.Encode(hole))
 	}
 	if err := cmp.Or(w.err, s.segments.Commit()); err != nil {
 		return s.Fail(err)
@@ -56,26 +55,50 @@ func (s *Store) Write(b Block) error {
 
 	s.indexing.Lock()
 	defer s.indexing.Unlock()
-	if err := w.batch.Commit(pebble.NoSync); err != nil {
+	if err := batch.Commit(pebble.NoSync); err != nil {
 		return s.Fail(err)
 	}
 	for i := range b.Results {
-		s.ids.Add(b.Results[i].ID, b.Results[i].Location.Seq)
-		s.recent.add(b.Results[i].Location)
+		s.ids.Add(b.Results[i].ID, b.Results[i].indexed())
 	}
-	return nil
+	return s.sum(b.Results)
 }
 
 // A writer turns a block into frames, and the keys that find them. Its buffers serve every block.
 type writer struct {
-	segments *segment.Dir
-	batch    *pebble.Batch
+	segments frameSink
+	batch    keySink
 	err      error
 
 	key, value, payload []byte
 
 	partsFile segment.File
 	parts     map[record.Digest]partPlace // that lie in it
+}
+
+// These are the segments and the database, or else a pack.
+type (
+	frameSink interface {
+		Next(series segment.Series, height uint64) segment.Address
+		Append(segment.Series, segment.Frame) segment.Address
+	}
+	keySink interface {
+		Set(key, value []byte, _ *pebble.WriteOptions) error
+	}
+)
+
+// add leaves out the seals of heights below the floor, which a replay may bring again.
+func (w *writer) add(b *Block, floor uint64) {
+	w.addLevel(b)
+	w.addResults(b.Results)
+	w.addLists(b.Results)
+	w.addRecords(b.Results)
+	w.addNotices(&b.Notices)
+	for _, height := range slices.Sorted(maps.Keys(b.Seals)) {
+		if height >= floor {
+			w.addFrame(segment.Results, height, numberKey(seals, height), b.Seals[height])
+		}
+	}
 }
 
 func (w *writer) set(key, value []byte) { w.err = cmp.Or(w.err, w.batch.Set(key, value, nil)) }
@@ -122,6 +145,9 @@ func (w *writer) addLists(ended []Result) {
 	for i := range ended {
 		r := &ended[i]
 		w.key, w.value = appendNameKey(w.key[:0], byContract, r.Contract, r.Rank), binary.AppendUvarint(w.value[:0], r.Location.Seq)
+		if r.Gap {
+			w.value = append(w.value, 1)
+		}
 		w.set(w.key, w.value)
 		owned[r.Owner] = append(owned[r.Owner], r.Location.Seq)
 		if r.Asker != r.Owner {

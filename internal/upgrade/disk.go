@@ -102,12 +102,16 @@ func (w workingCopy) withOldHistory(ctx context.Context, counted func()) (*store
 	return s, nil
 }
 
-// newStore opens a store that has the history of another, and no state yet.
+// newStore opens a store that shares the history of another, on the disk and in its archive, and has no state yet.
 func (w workingCopy) newStore(from *store.Store) (*store.Store, error) {
 	if err := from.BackUpHistory(w.path(storeDir)); err != nil {
 		return nil, err
 	}
-	return store.Open(vfs.Default, w.path(storeDir))
+	s, err := store.Open(vfs.Default, w.path(storeDir))
+	if err == nil {
+		s.Archive = from.Archive
+	}
+	return s, err
 }
 
 func (w workingCopy) complete(certificate *Certificate) error {
@@ -150,8 +154,9 @@ func move(name, from, to string) error {
 	return cmp.Or(os.Rename(filepath.Join(from, name), filepath.Join(to, name)), durable.SyncDir(to), durable.SyncDir(from))
 }
 
+// isWrittenOnce counts a segment that a running node still appends to, since a copy of its database refers to nothing later.
 func isWrittenOnce(file string) bool {
-	return slices.Contains([]string{".sst", ".blob", ".zst", ".s2", ".ids"}, filepath.Ext(file))
+	return home.IsWrittenOnce(file) || slices.Contains([]string{".zst", ".s2"}, filepath.Ext(file))
 }
 
 // roomToCopy returns what [copyTree] would take of a database's own disk.

@@ -66,9 +66,11 @@ func importCheckpoint(s *store.Store, dir string) error {
 }
 
 func (r *Run) read(ctx context.Context, old *source, dir string) error {
-	if err := importCheckpoint(old.store, dir); err != nil {
+	archive, err := r.Home.OpenArchive("upgrade")
+	if err := cmp.Or(err, importCheckpoint(old.store, dir)); err != nil {
 		return err
 	}
+	old.store.Archive = archive // It is only read.
 	label, content, err := replica.ReadSealed(ctx, r.Home.Network, r.Home.Genesis, old.store)
 	if err != nil {
 		return err
@@ -93,7 +95,7 @@ func (r *Run) read(ctx context.Context, old *source, dir string) error {
 	old.vouched, old.link = label.Proof.Height, record.Link{Height: old.sealed.Height, Root: seal.NewTree(old.sealed.Leaves).Root()}
 
 	counted := r.progress("results read")
-	scanErr := old.store.After(0, func(result store.Result) bool {
+	scanErr := old.store.ForClients().After(0, func(result store.Result) bool {
 		var sealed record.Statement
 		err = cmp.Or(ctx.Err(), record.Decode(result.Statement, &sealed))
 		if err != nil || result.Location.Seq > old.Head.Ended {
@@ -103,5 +105,8 @@ func (r *Run) read(ctx context.Context, old *source, dir string) error {
 		counted()
 		return true
 	})
+	if store.IsElsewhere(scanErr) {
+		return fmt.Errorf("an upgrade reads every old result, and this validator cannot just now: %w", scanErr)
+	}
 	return cmp.Or(scanErr, err)
 }

@@ -283,6 +283,11 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [ST-64](ST-64-beginning-a-founding-again.md): founders could not begin again with their cards once a founding had ended
 - [ST-66](ST-66-an-empty-key-in-the-index.md): the statements' index had a key that its tables may not hold
 - [ST-67](ST-67-a-stand-that-was-left.md): rebooted nodes waited for ever in a round that two of them had left
+- [ST-68](ST-68-an-archive-hid-an-askers-results.md): an archive hid results from the application that had asked
+- [ST-69](ST-69-mended-votes-were-dropped.md): votes that came after their pack was copied were dropped with it
+- [ST-70](ST-70-packs-of-two-histories.md): packs of two histories could be joined
+- [ST-72](ST-72-one-operators-closed-marks.md): one operator's unreadable marks kept every wiped node from the archive
+- [ST-73](ST-73-a-lost-pack-blocks-every-rejoin.md): one lost pack kept every empty disk from joining
 
 ## Keys, changes and recoveries
 

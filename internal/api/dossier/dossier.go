@@ -30,9 +30,10 @@ const format = "tallyhall-dossier/2"
 
 // A Dossier is a question's result, with every round, passage and vote.
 type Dossier struct {
-	Format string          `json:"format"`
-	Result client.Question `json:"result"`
-	Record *client.Record  `json:"record"`
+	Format      string          `json:"format"`
+	Result      client.Question `json:"result"`
+	Record      *client.Record  `json:"record"`
+	Transcripts []Transcript    `json:"transcripts,omitempty" doc:"For a payout or an appeal: the prompts and the pages behind its passages."`
 	Grounds
 	Seals   []client.Proof `json:"seals" doc:"Of each height that seeded one of its draws, lowest first."`
 	Encoded []byte         `json:"encoded" doc:"The bytes that the result's record_digest covers."`
@@ -51,7 +52,10 @@ func New(proof *client.Proof, q *certificate.Question, encoded []byte, c *contra
 	head, hearings := Cut(encoded)
 	result := client.Sealed(new(view.Result(q, record.RecordDigest(head))))
 	result.Proof, result.Quotes = proof, view.Quotes(q, c)
-	return &Dossier{Format: format, Result: result, Record: view.Record(q, c), Grounds: grounds, Seals: append([]client.Proof{}, seals...), Encoded: head, EncodedHearings: hearings}
+	d := &Dossier{Format: format, Result: result, Record: view.Record(q, c), Grounds: grounds, Seals: append([]client.Proof{}, seals...), Encoded: head, EncodedHearings: hearings}
+	d.Transcripts = transcriptsOf(q)
+	d.nameModels()
+	return d
 }
 
 // Cut returns the head and the hearings of a whole record that is known to be sound.
@@ -142,6 +146,11 @@ func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
 		return nil, fmt.Errorf("the network sealed a record that breaks its own rules: %w", err)
 	}
 	sealed := New(d.Result.Proof, q, d.Whole(), asked, d.Grounds, d.Seals)
+	for _, t := range d.Transcripts {
+		if t.Shown != nil && !sealed.Add(t.Shown) {
+			return nil, fmt.Errorf("the transcript %.32s is not what a seat gave", t.Digest)
+		}
+	}
 	sealed.rules = rules
 	sealed.older = older || slices.ContainsFunc(q.Rounds, func(r certificate.Round) bool { return r.Carried })
 	return sealed, nil

@@ -20,6 +20,8 @@ type Grounds struct {
 	Source  string   `json:"template_source" doc:"YAML."`
 	Terms   Terms    `json:"terms"`
 	Rosters []Roster `json:"rosters" doc:"The validators of each epoch that its draws were in."`
+
+	Models []accounts.Models `json:"models,omitempty" doc:"What each validator had said of its model, by the time that the question ended."`
 }
 
 // Terms are a policy's history, as it was when the question was asked.
@@ -50,6 +52,7 @@ type Roster struct {
 func GroundsOf(h *hall.Hall, q *certificate.Question) (g Grounds) {
 	c := h.Books().ContractOf(&accounts.Ask{Contract: q.Contract, Owner: q.Owner, Submission: q.Submission, Edition: q.Edition})
 	g.Source, g.Terms, g.Rosters = string(h.Books().Template(c.Template).Source), termsOf(c, q, nil), []Roster{}
+	g.Models = h.Books().ModelsAt(q.Ended.Height)
 	for _, epoch := range epochsOf(q, nil) {
 		roster := h.RosterOf(epoch)
 		g.Rosters = append(g.Rosters, Roster{epoch, roster.Committee, roster.Members})
@@ -86,6 +89,7 @@ type Digester struct {
 	epochs  []uint64
 	rosters []record.Digest
 	terms   Terms
+	models  *record.Digest
 	encoded []byte
 }
 
@@ -101,6 +105,7 @@ func (d *Digester) Digest(h *hall.Hall, q *certificate.Question) record.Digest {
 		d.rosters = append(d.rosters, digest.(record.Digest))
 	}
 	d.terms = termsOf(h.Books().Peek(q.Contract).Under(q.Edition), q, d.terms.History)
+	d.models = h.Books().ModelsDigest
 	return d.sum()
 }
 
@@ -112,12 +117,15 @@ func (d *Digester) sum() record.Digest {
 	}
 	rosters := record.AppendEncoded(d.encoded[:0], &d.rosters)
 	d.encoded = record.AppendEncoded(rosters, &d.terms)
+	if d.models != nil {
+		return record.Hash("grounds", rosters, d.models[:], d.encoded[len(rosters):])
+	}
 	return record.Hash("grounds", rosters, d.encoded[len(rosters):])
 }
 
 // check holds the grounds to what was sealed with a result.
 func (g *Grounds) check(sealed *record.Statement) error {
-	claimed := Digester{terms: g.Terms}
+	claimed := Digester{terms: g.Terms, models: accounts.DigestOfModels(g.Models)}
 	for _, r := range g.Rosters {
 		claimed.rosters = append(claimed.rosters, r.digest())
 	}
@@ -125,7 +133,7 @@ func (g *Grounds) check(sealed *record.Statement) error {
 	applied := func(s Stretch) bool { return record.TermsDigest(source, []byte(s.Params)) == sealed.Result.Bound.Terms }
 	switch {
 	case sealed.Grounds == nil || *sealed.Grounds != claimed.sum():
-		return errors.New("the terms or the validators are not those that were sealed")
+		return errors.New("the terms, the validators or their models are not those that were sealed")
 	case !slices.ContainsFunc(g.Terms.History, applied):
 		return errors.New("the template is not the one that was sealed")
 	}

@@ -38,7 +38,11 @@ func (k *Keeper) handOn(ctx context.Context, page []held, heirs func(owner strin
 	rosters, lots := map[string]Roster{}, map[string][]Entry{}
 	for _, h := range page {
 		if !k.erasedAfterFiling(h.Entry) { // It cannot sync any more.
-			roster := heirs(k.rules.Owner(h.Contract), h.Question)
+			owner, err := k.rules.Owner(h.Contract)
+			if err != nil {
+				return err
+			}
+			roster := heirs(owner, h.Question)
 			name := fmt.Sprint(roster.Order[:roster.Named])
 			rosters[name], lots[name] = roster, append(lots[name], *h.Entry)
 		}

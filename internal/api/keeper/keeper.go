@@ -71,8 +71,8 @@ type Rules interface {
 	Orphaned(*Entry) bool
 	// Filed reports whether the log has the entry's request, with its question, contract, author and hash.
 	Filed(*Entry) (bool, error)
-	// Owner returns the application that owns a contract, or "".
-	Owner(contract string) string
+	// Owner returns the application that owns a contract, or "". That of an old one-off question may be in the archive.
+	Owner(contract string) (string, error)
 	// Keepers returns the validators that keep an owner's texts.
 	Keepers(owner string) record.Keepers
 	// Sync returns once this node has applied all that was ordered before the call.
@@ -205,10 +205,17 @@ func (k *Keeper) review(ctx context.Context) error {
 	}
 	synced := time.Now()
 	return k.safe.destroy(ctx, nil, func(e *Entry) bool {
-		k.owners.Store(k.rules.Owner(e.Contract), true)
+		k.noteOwner(e)
 		age := synced.Sub(time.UnixMilli(e.Unix))
 		return k.erased(e) || age > orphanAge && age < provenAge && k.rules.Orphaned(e)
 	})
+}
+
+// noteOwner leaves one that cannot be told just now to the next review.
+func (k *Keeper) noteOwner(e *Entry) {
+	if owner, err := k.rules.Owner(e.Contract); err == nil {
+		k.owners.Store(owner, true)
+	}
 }
 
 // answer does what a validator asks, be it this one or another.
@@ -285,7 +292,7 @@ func (k *Keeper) store(entries ...*Entry) error {
 		return err
 	}
 	for _, e := range entries {
-		k.owners.Store(k.rules.Owner(e.Contract), true)
+		k.noteOwner(e)
 		if k.erased(e) { // The erasure came meanwhile, and may have been acted on already.
 			k.OnErasure(e.Question)
 		}

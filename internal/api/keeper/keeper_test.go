@@ -34,7 +34,7 @@ func (l *lenient) Filed(e *Entry) (bool, error) {
 	return e.Request == r.Digest() && e.Text.Words == text.Words && (i > 0 || !l.late.Load()), nil
 }
 
-func (*lenient) Owner(string) string { return "acme" }
+func (*lenient) Owner(string) (string, error) { return "acme", nil }
 
 func (l *lenient) Keepers(string) record.Keepers {
 	return record.Keepers{All: *cmp.Or(l.keepers.Load(), new([]record.Validator)), Divide: l.divide.Load()}

@@ -175,7 +175,10 @@ func (r *repair) pass(ctx context.Context, owners owners) (worked time.Duration,
 		if page, at, err = r.safe.page(at, end, maxOffered); err != nil {
 			return worked, err
 		}
-		page = slices.DeleteFunc(page, func(h held) bool { return !slices.Contains(owners[r.rules.Owner(h.Contract)].Of(h.Question), r.to) })
+		page = slices.DeleteFunc(page, func(h held) bool {
+			owner, err := r.rules.Owner(h.Contract)
+			return err == nil && !slices.Contains(owners[owner].Of(h.Question), r.to)
+		})
 		worked += time.Since(began)
 
 		lacking, err := r.offer(ctx, page)
@@ -227,8 +230,8 @@ func (r *repair) offer(ctx context.Context, page []held) (lacking []held, err er
 
 // due reports whether the keeper should have an entry.
 func (r *repair) due(e *Entry) (bool, error) {
-	if !slices.Contains(r.rules.Keepers(r.rules.Owner(e.Contract)).Of(e.Question), r.to) {
-		return false, nil
+	if owner, err := r.rules.Owner(e.Contract); err != nil || !slices.Contains(r.rules.Keepers(owner).Of(e.Question), r.to) {
+		return false, err
 	}
 	return r.stands(e)
 }

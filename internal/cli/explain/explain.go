@@ -183,7 +183,11 @@ func (t teller) quote(request string) {
 }
 
 func (t teller) round(number int, r *client.Round) {
-	if r.Leader < 0 {
+	if r.Verdict == "adjusted" {
+		Printf(t.w, "Round %d, a ruling by %s", number, t.App)
+		t.note("the policy's adjuster gives %s, worth %d; no validator was asked", r.Proposal.Answer, r.Proposal.Award)
+		return
+	} else if r.Leader < 0 {
 		Printf(t.w, "Round %d, not yet drawn", number)
 		return
 	}
@@ -274,6 +278,8 @@ func (t teller) upshot(r *client.Round) {
 	switch a := t.Appeals[r.Appeal-1]; {
 	case a.Result == "won":
 		t.at(a.Decided, "the %s won the appeal: this answer replaces the one before", a.Side)
+	case t.Rounds[0].Verdict == "adjusted" && !slices.ContainsFunc(t.Appeals[:r.Appeal], func(a client.Appeal) bool { return a.Result == "won" }):
+		t.at(a.Decided, "the ruling stands: no sure count found a report that says otherwise")
 	case a.Result == "lost":
 		t.at(a.Decided, "the %s lost the appeal: the answer stands", a.Side)
 	case t.Status == client.Undetermined && a.Decided.Height == t.Ended.Height:

@@ -65,6 +65,7 @@ type Desk struct {
 	then    []func()      // only for Run
 	stopped chan struct{}
 	errands errand.Crew
+	cancels map[*judge.Call]context.CancelFunc // of the calls under way; only for Run
 
 	hogs    atomic.Pointer[[]string]
 	backlog atomic.Int64
@@ -82,8 +83,13 @@ type Counts struct {
 	RateWaits                 uint64 // tries that got no turn at their site's rate, which are not among Fetches
 	Calls, CallErrors         uint64
 	Busy, Malformed           uint64 // among CallErrors
-	PagesRead                 uint64 // in calls that got a reply, however malformed
+	Cancelled                 uint64 // among Calls, and not among CallErrors
+	PagesRead                 uint64 // in calls that got a reply, however malformed, or were cancelled
 	InputTokens, OutputTokens uint64
+	Votes                     uint64
+
+	FetchTime, CallTime time.Duration
+	VoteTime            time.Duration // from each duty to its commitment
 }
 
 // New returns a desk that gives its records to send, which must not block for long, and must be safe for concurrent use.
@@ -95,6 +101,7 @@ func New(cfg judge.Config, web Web, model Model, notebook *Notebook, send func(r
 		events:  make(chan event, maxEvents),
 		hurry:   make(chan struct{}, 1),
 		stopped: make(chan struct{}),
+		cancels: map[*judge.Call]context.CancelFunc{},
 	}
 }
 
@@ -189,6 +196,10 @@ func (d *Desk) Run(ctx context.Context) {
 }
 
 func (d *Desk) begin(ctx context.Context, work judge.Work) {
+	d.counting.Lock()
+	d.counts.Votes += uint64(len(work.Records.Commits))
+	d.counts.VoteTime += work.Spent
+	d.counting.Unlock()
 	if len(work.Grounds) > 0 {
 		d.unsaved <- judge.Work{Grounds: work.Grounds, Records: record.Records{Commits: work.Records.Commits}}
 		work.Records.Commits = nil
@@ -206,7 +217,15 @@ func (d *Desk) begin(ctx context.Context, work judge.Work) {
 	for _, c := range work.Calls {
 		hearing, payer := c.Seat()
 		d.tab.Begin(hearing)
-		d.errands.Go(func() { d.call(ctx, c, hearing, payer) })
+		calling, cancel := context.WithCancel(ctx)
+		d.cancels[c] = cancel
+		d.errands.Go(func() {
+			defer cancel()
+			d.call(calling, c, hearing, payer)
+		})
+	}
+	for _, c := range work.Cancels {
+		d.cancels[c]()
 	}
 	for _, c := range work.Chores {
 		d.errands.Go(func() {
@@ -234,6 +253,7 @@ func (d *Desk) saveAndCommit() {
 }
 
 func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
+	began := time.Now()
 	page := d.web.Read(web.SheetsSince(web.Ranked(web.For(ctx, f.For()), uint64(f.Oldest)), f.SheetsSince), f.Request)
 
 	d.counting.Lock()
@@ -245,31 +265,41 @@ func (d *Desk) fetch(ctx context.Context, f *judge.Fetch) {
 		fallthrough
 	default:
 		d.counts.Fetches++
+		d.counts.FetchTime += time.Since(began)
 	}
 	d.counting.Unlock()
 	d.post(func(now time.Time) { d.judge.OnFetched(now, f, &page) })
 }
 
 func (d *Desk) call(ctx context.Context, c *judge.Call, hearing record.HearingID, payer string) {
+	began := time.Now()
 	reply, spent, err := Ask(ctx, d.model, c)
-	d.countCall(c, spent, err)
+	if err != nil && ctx.Err() != nil { // A provider may bill for the prompt of a call that was cancelled.
+		spent.Input, err = cmp.Or(spent.Input, prompt(c).Estimate("").Input), context.Canceled
+	}
+	d.countCall(c, spent, time.Since(began), err)
 	d.post(func(now time.Time) {
+		delete(d.cancels, c)
 		d.tab.Spend(now, d.clock, hearing, payer, record.Tokens{Input: uint64(spent.Input), Output: uint64(spent.Output)})
 		d.judge.OnAnswered(now, c, reply, err)
 	})
 }
 
-func (d *Desk) countCall(c *judge.Call, spent model.Tokens, err error) {
+func (d *Desk) countCall(c *judge.Call, spent model.Tokens, took time.Duration, err error) {
 	d.counting.Lock()
 	defer d.counting.Unlock()
 	d.counts.Calls++
+	d.counts.CallTime += took
 	d.counts.InputTokens += uint64(spent.Input)
 	d.counts.OutputTokens += uint64(spent.Output)
 	malformed := errors.Is(err, judge.ErrMalformed)
-	if c.Reads() && (err == nil || malformed) {
+	cancelled := err == context.Canceled
+	if c.Reads() && (err == nil || malformed || cancelled) {
 		d.counts.PagesRead++
 	}
-	if err != nil {
+	if cancelled {
+		d.counts.Cancelled++
+	} else if err != nil {
 		d.counts.CallErrors++
 	}
 	if errors.Is(err, judge.ErrBusy) {

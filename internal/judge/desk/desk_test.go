@@ -7,10 +7,12 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web/source"
@@ -64,7 +66,42 @@ func TestASeatCommitsThroughABusyAndCarelessProvider(t *testing.T) {
 			t.Errorf("it committed to %s", answer)
 		}
 		synctest.Wait()
+		if c := d.Counts(); c.Votes != 1 || c.VoteTime <= 0 {
+			t.Errorf("it counted %d votes, which took %v", c.Votes, c.VoteTime)
+		}
 		if c := d.Counts(); c.Fetches != 3 || c.Busy != 1 || c.Malformed != 1 || c.PagesRead != c.Calls-1 || c.InputTokens != 100*c.Calls {
+			t.Errorf("got %+v", c)
+		}
+	})
+}
+
+// hanging answers two calls, and holds every other until it is cancelled.
+type hanging struct{ calls atomic.Int32 }
+
+func (m *hanging) Complete(ctx context.Context, _ model.Request) (model.Reply, error) {
+	if m.calls.Add(1) > 2 {
+		<-ctx.Done()
+		return model.Reply{}, ctx.Err()
+	}
+	time.Sleep(time.Second)
+	return model.Reply{Text: whole, Tokens: model.Tokens{Input: 1}}, nil
+}
+
+func TestACancelledCallIsBilledForItsPromptAndIsNoError(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		web := webFunc(func(url string) source.Page { return source.Page{URL: url, Outcome: source.Read, Text: page} })
+		d := New(judge.Config{Slots: 3}, web, new(hanging), notebookIn(t.TempDir()), func(record.Records) {})
+		ctx, stop := context.WithCancel(t.Context())
+		defer func() { stop(); <-d.stopped }()
+		go d.Run(ctx)
+
+		for stage := 1; stage <= 2; stage++ { // The first appeal leaves a call running, whose slot the second needs.
+			matter := &kernel.Matter{Hearing: record.HearingID(stage), Case: must(must(delays.Bind(nil)).Ask(nil)), Asker: new(certificate.Question), Appeal: true, Stage: stage}
+			d.Assign(1, []kernel.Duty{{Kind: kernel.Sit, Matter: matter}})
+			time.Sleep(2 * time.Second)
+		}
+		c := d.Counts()
+		if c.Votes != 1 || c.Calls != 3 || c.Cancelled != 1 || c.CallErrors != 0 || c.PagesRead != 3 || c.InputTokens < uint64(len(page)/4) {
 			t.Errorf("got %+v", c)
 		}
 	})

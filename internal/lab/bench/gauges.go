@@ -56,6 +56,11 @@ func (now scrape) since(before scrape, elapsed time.Duration) map[string]float64
 		}
 	}
 	figures["cores"], figures["rss_bytes"] = figures["process_cpu_seconds_per_s"], now["process_resident_memory_bytes"]
+	for mean, events := range map[string]string{"fetch_seconds": "fetches", "model_call_seconds": "model_calls", "vote_seconds": "votes"} {
+		if rate := figures[events+"_per_s"]; rate > 0 {
+			figures[mean] = figures[mean+"_per_s"] / rate
+		}
+	}
 	figures["blocks_behind"] = max(0, now["log_height"]-now["height"])
 	figures["drawn_last"] = min(now["late_validators"]+now["benched_validators"]+now["absent_validators"]+now["troubled_validators"], float64(int(now["validators"])/3))
 	return figures

@@ -379,7 +379,7 @@ func (c *Checker) close(subject string, t *trace) {
 func (t *trace) outcome(id string) Outcome {
 	o := Outcome{
 		Question: id, Contract: t.contract, Position: t.position, Final: t.status == Final,
-		Began: t.found.began, Captured: t.found.captured, Falls: t.found.falls, AcceptedAt: t.acceptedAt, EndedAt: t.endedAt, ReadAt: t.readAt,
+		Began: t.found.began, Captured: t.found.captured, Falls: t.found.falls, Ruled: t.found.ruled, AcceptedAt: t.acceptedAt, EndedAt: t.endedAt, ReadAt: t.readAt,
 		Unaccepted: latest(t.submitted, t.stillAt[pending]), Accepted: t.reached[accepted],
 		Open: latest(t.submitted, t.stillAt[accepted]), Ended: earliest(t.reached[ended], t.witnessed),
 	}

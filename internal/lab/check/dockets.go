@@ -28,6 +28,7 @@ type Outcome struct {
 	Began              world.Span // of its loss; zero if its answer does not say
 	Captured           bool       // liars passed its first answer by themselves
 	Falls              Falls
+	Ruled              Ruled
 
 	AcceptedAt, EndedAt uint64 // heights
 	ReadAt              uint64 // if it has not ended, a height that the log had passed when its record was read
@@ -70,6 +71,7 @@ func Conclude(setup Setup, findings ...Findings) Verdict {
 			}
 		}
 	}
+	find := finder(findings)
 	for _, contract := range slices.Sorted(maps.Keys(dockets)) {
 		docket, subject := dockets[contract], "contract "+contract
 		slices.SortStableFunc(docket, func(a, b *Outcome) int { return cmp.Compare(a.Position, b.Position) })
@@ -77,6 +79,7 @@ func Conclude(setup Setup, findings ...Findings) Verdict {
 		checkRealTime(&verdict, subject, docket, setup.ClockAllowance)
 		checkRefuted(&verdict, subject, docket)
 		if policy, known := setup.policy(contract); known {
+			checkRulings(&verdict, subject, docket, policy, find)
 			replay(&verdict, subject, docket[:whole], policy)
 		}
 	}

@@ -87,10 +87,10 @@ func (t *terms) tier(minutes float64) (payout int64) {
 }
 
 // checkAward holds an award to the least that its answer is worth. If the answer may be worth more, its outcome must say so,
-// where that is known. It returns when the loss began, if the answer says.
-func (s *Setup) checkAward(verdict *Verdict, id string, p Policy, final traffic.Final, asked time.Time) world.Span {
+// where that is known. It returns when the loss began, if the answer says. A ruling's beginning is a span in any scenario.
+func (s *Setup) checkAward(verdict *Verdict, id string, p Policy, final traffic.Final, asked time.Time, isRuled bool) world.Span {
 	w, err := worthOf(p, final.Answer, asked)
-	if !s.Vague {
+	if !s.Vague && !isRuled {
 		err = cmp.Or(err, world.Precise(final.Answer))
 	}
 	switch subject := "question " + id; {

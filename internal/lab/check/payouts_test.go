@@ -108,7 +108,7 @@ func TestAVagueAnswerIsWorthItsLeast(t *testing.T) {
 		for vague, want := range map[bool]Rule{true: c.want, false: Payouts} { // Precise pages must give no such answer.
 			var verdict Verdict
 			setup := Setup{Vague: vague}
-			setup.checkAward(&verdict, "q", Policy{"port_closure", []byte(params), coverFrom}, final, today)
+			setup.checkAward(&verdict, "q", Policy{"port_closure", []byte(params), coverFrom}, final, today, false)
 			if verdict.Total() != oneIf(want != "") || verdict.Counts[want] != verdict.Total() {
 				t.Errorf("%+v, with vague pages %t: %v", c, vague, verdict.Examples)
 			}

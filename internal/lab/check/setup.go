@@ -136,6 +136,7 @@ func (s *Setup) limitsOf(q *certificate.Question) certificate.Limits {
 	if q.Submission.App == client.Watcher {
 		limits.Sure, limits.MaxAge = true, min(limits.MaxAge, q.Limits.MaxAge)
 	}
+	limits.Sure = limits.Sure || record.IsRuling(q.Submission.Args)
 	return limits
 }
 

@@ -172,7 +172,7 @@ func (x *examination) checkLastAppeals() {
 	q, filed := x.q, 0
 	for i, appeal := range q.Appeals {
 		filed += oneIf(appeal.Side == certificate.Claimant)
-		if appeal.Side != certificate.Claimant || filed < q.Limits.Appeals || q.Outcome().Appeal > i {
+		if appeal.Side != certificate.Claimant || filed < q.Limits.Appeals || q.Outcome().Appeal > i || q.IsAdjusted() {
 			continue
 		}
 		if !q.Sure {

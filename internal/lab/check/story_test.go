@@ -37,7 +37,12 @@ func must[T any](v T, err error) T {
 
 var grounds = Grounds{
 	Case: func(q *certificate.Question) (*contract.Case, error) {
-		return contract.Cover{{From: coverFrom, Terms: bound}}.Ask(q.Submission.Args, time.UnixMilli(q.Asked.Unix))
+		asked := time.UnixMilli(q.Asked.Unix)
+		args, ruling := record.CutAdjustment(q.Submission.Args)
+		if ruling != nil {
+			asked = ruling.AskedAt
+		}
+		return contract.Cover{{From: coverFrom, Terms: bound}}.Ask(args, asked)
 	},
 	Roster: func(uint64) *certificate.Roster { return roster },
 }

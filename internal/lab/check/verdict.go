@@ -29,6 +29,7 @@ const (
 	SettledOnce   Rule = "each key is settled once"
 	Payouts       Rule = "payouts equal a replay of the finals"
 	TrueOutcome   Rule = "an answer that may be worth more is called unresolved"
+	TrueRuling    Rule = "a ruling follows an unresolved claim, spans its loss, and yields only to a sure count"
 	AppealsHeard  Rule = "acknowledged appeals are heard"
 	HonestProofs  Rule = "an honest node's replies can be believed"
 	KeepsRunning  Rule = "an honest node does not stop by itself"

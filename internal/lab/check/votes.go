@@ -24,6 +24,7 @@ type finding struct {
 	began    world.Span
 	captured bool
 	falls    Falls
+	ruled    Ruled
 }
 
 func (x *examination) fail(rule Rule, format string, args ...any) {
@@ -49,6 +50,7 @@ func (c *Checker) examine(q *certificate.Question, grounds Grounds, seals Seals)
 			x.checkBar(i+1, r)
 		}
 	}
+	x.checkRuling()
 	x.checkWindows()
 	x.checkLateness()
 	if q.Status == certificate.Final {
@@ -133,12 +135,12 @@ func (x *examination) checkBar(number int, r *certificate.Round) {
 
 func (x *examination) checkFinal() {
 	q, outcome := x.q, x.q.Outcome()
-	if outcome == nil || outcome.Count.Verdict != certificate.Passed || q.Position == 0 {
+	if outcome == nil || outcome.Count.Verdict != certificate.Passed && !q.IsAdjusted() || q.Position == 0 {
 		x.fail(HadItsBar, "it is final, but no count ever passed its answer")
 		return
 	}
 	award := outcome.Ruling.Award
-	if award > 0 && !outcome.Count.Sure {
+	if award > 0 && !outcome.Count.Sure && !q.IsAdjusted() {
 		x.fail(Audited, "it is final with an award of %d, and its count was not sure", award)
 	}
 	x.checkLastAppeals()
@@ -146,7 +148,7 @@ func (x *examination) checkFinal() {
 	if !known {
 		return
 	}
-	x.began = x.setup.checkAward(&x.verdict, q.ID.String(), policy, FinalOf(q), time.UnixMilli(q.Asked.Unix))
+	x.began = x.setup.checkAward(&x.verdict, q.ID.String(), policy, FinalOf(q), time.UnixMilli(q.Asked.Unix), q.IsAdjusted())
 }
 
 // checkWindows is promise 9. Each side that has an appeal left must have had a

@@ -22,7 +22,7 @@ func (c *Checker) closeReceived(claims map[string][]string) {
 		for _, id := range claims[contract] {
 			o, result := c.traces[id].outcome(id), c.traces[id].result
 			if o.Final = result.Status == Final; o.Final && known {
-				o.Began = c.setup.checkAward(&c.verdict, id, policy, traffic.Final{Answer: []byte(result.Answer), Award: o.Award}, afterEveryIncident)
+				o.Began = c.setup.checkAward(&c.verdict, id, policy, traffic.Final{Answer: []byte(result.Answer), Award: o.Award}, afterEveryIncident, false)
 			}
 			docket = append(docket, &o)
 		}

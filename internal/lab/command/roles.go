@@ -31,7 +31,7 @@ func labNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			heap.TuneNode(cmd.Context(), len(h.Genesis.Validators))
+			heap.TuneNode(cmd.Context(), len(h.Genesis.Validators), h.Settings.Pprof != "")
 			return node.Run(cmd.Context(), h, role)
 		},
 	}

@@ -14,6 +14,7 @@
 //	timing.go   honest answers, given as late as can be
 //	blocks.go   what they leave out of their own blocks, and what they put in again
 //	payer.go    appeals that they file with the payer's key
+//	rush.go     getting honest seats to reveal too soon
 //	burn.go     choosing those by draws that are known ahead
 package liar
 
@@ -99,11 +100,13 @@ func (g *Gang) Watch(now time.Duration, block hall.Block, effects hall.Effects, 
 		// Questions that join a hearing later may make it climb, and are a reason to think again.
 		if s, hearing := g.sittings[duty.Hearing], h.Hearing(duty.Hearing); s == nil || hearing != nil && joined(hearing) != s.joined {
 			g.sittings[duty.Hearing] = g.newSitting(now, duty.Matter, hearing, news.validators)
+			g.sittings[duty.Hearing].overheard = map[record.Validator]record.Commit{}
 			g.sittings[duty.Hearing].hot = g.isHot(duty.Subject.Key)
 		}
 		s := g.sittings[duty.Hearing]
 		news.sittings[duty.Hearing], s.hasLazy = s, s.hasLazy || g.role(duty.To) == scenario.Lazy
 	}
+	g.eavesdrop(news)
 	maps.DeleteFunc(g.sittings, func(id record.HearingID, s *sitting) bool {
 		hearing := h.Hearing(id)
 		for seat := 0; hearing != nil && s.hasLazy && seat < hearing.Seats() && news.revealed[id] == nil; seat++ {

@@ -31,6 +31,8 @@ type sitting struct {
 	joined     int  // the questions that had, by then
 	hasLazy    bool // only for [Gang.Watch]
 
+	overheard map[record.Validator]record.Commit // likewise: see [Gang.eavesdrop]
+
 	mu    sync.Mutex
 	plans map[scenario.Behaviour]plan
 	order []record.Validator // as far as it has been needed
@@ -95,6 +97,7 @@ const (
 	pleads                  // it says that the subject's pages cannot be read
 	copies                  // it gives the first answer that another seat reveals
 	plagiarises             // it repeats another seat's commitment, and then its reveal
+	rushes                  // it commits and reveals at once
 	scatters                // it commits at once to one of many answers that pay nothing, and reveals it
 	lingers                 // it gives an honest answer, and takes each step once others have been called in its place
 	dawdles                 // it gives its lie, or an honest answer if it has none, and takes each step at the last moment

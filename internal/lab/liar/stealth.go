@@ -30,7 +30,7 @@ func stealth(l *Liar) conduct {
 		},
 	}
 	switch tactic {
-	case "", scenario.Replay, scenario.Together, scenario.Forge, scenario.Misdate:
+	case "", scenario.Replay, scenario.Together, scenario.Forge, scenario.Misdate, scenario.Rush:
 		c.order = l.replayTrouble
 	case scenario.Shun:
 		c.order = l.shun

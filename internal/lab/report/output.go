@@ -150,6 +150,7 @@ func (r *Report) Print(w io.Writer) {
 		fmt.Fprintf(table, "  %s\t%.2f s\t%.2f s\t%.2f s\n", p.Name, p.Mean, p.Typical, p.Slowest)
 	}
 	table.Flush()
+	printSorts(w, r.Sorts)
 	if r.Cores.Of > 0 {
 		printStretches(w, r.Steps)
 		fmt.Fprintf(w, "\nFigures of validators and machines are medians, with the most in brackets.\nA validator used %.2f (%.2f) cores, and %.0f (%.0f) MB at its peak.\n",

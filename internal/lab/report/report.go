@@ -107,6 +107,7 @@ type Report struct {
 	Verdict  check.Verdict      `json:"verdict"`
 	Classes  []Class            `json:"classes"`
 	Phases   []Phase            `json:"phases"`
+	Sorts    []Sort             `json:"sorts"`
 	Timeline []Second           `json:"timeline"`
 
 	Steps     []Stretch `json:"steps"`
@@ -164,7 +165,7 @@ func New(run Run) *Report {
 		Scenario: s.Name, Seed: s.Seed, Mode: run.Mode, Rules: rules, Validators: s.Cluster.Validators, Rate: s.Load.Rate,
 		Questions: len(rows), Violations: run.Verdict.Total(), Verdict: run.Verdict, Expect: s.Expect, Notes: run.Notes,
 		LiarActs: run.LiarActs, HonestBenchedShare: run.HonestBenched,
-		Phases: phasesOf(rows), Timeline: timelineOf(rows, s.Duration),
+		Phases: phasesOf(rows), Sorts: sortsOf(rows), Timeline: timelineOf(rows, s.Duration),
 	}
 	r.countFates(rows)
 	r.gradeAnswers(rows)

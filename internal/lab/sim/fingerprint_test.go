@@ -148,7 +148,7 @@ func (r *recording) behaviour() string {
 			sum.Write(record.Encode([]any{reply.Refusal == nil, reply.Bound}))
 		}
 		for _, q := range effects.Ended {
-			ended[q.ID] = endedAt{q.Request, q.Ended.Height}
+			ended[q.ID] = q.Request
 			_, digest := certificate.Encode(q)
 			sum.Write(record.Encode([]any{view.Result(q, digest), new(export.Digester).Digest(h, q)}))
 		}
@@ -161,14 +161,9 @@ func (r *recording) behaviour() string {
 }
 
 // endings are a [hall.Archive].
-type endings map[record.QuestionID]endedAt
+type endings map[record.QuestionID]record.Digest
 
-type endedAt struct {
-	request record.Digest
-	height  uint64
-}
-
-func (e endings) Ended(id record.QuestionID) (record.Digest, uint64, bool) {
-	at, ok := e[id]
-	return at.request, at.height, ok
+func (e endings) Ended(id record.QuestionID, request record.Digest) (same, ok bool) {
+	earlier, ok := e[id]
+	return ok && earlier == request, ok
 }

@@ -33,11 +33,24 @@ func TestAClosedLoopMakesBlocksGrowWithWhatTheirBytesCost(t *testing.T) {
 	}
 }
 
+// Thin traffic packs less well, so it is somewhat the dearer.
+func TestThinTrafficCostsTheLogWhatThePeaksWould(t *testing.T) {
+	t.Parallel()
+	step := func(rate float64, changes string) float64 {
+		s := must(parse(string(scenarios.Source("peak"))).With(scenario.Overrides{Validators: 16, Rate: rate}))
+		s.Duration, s.Stories = 20*time.Second, nil
+		return *play(t, s, Options{LogDelay: LoopDelay, Loop: must(ParseLoop(changes))}).StepSeconds
+	}
+	if whole, quarter, thin := step(80, "real"), step(20, "real"), step(20, "thin=4"); thin < whole*9/10 || thin > whole*3/2 || quarter > whole*9/10 {
+		t.Errorf("the step is %.2f s at the peak's rate, %.2f s at a quarter of it, and %.2f s if that stands for the whole", whole, quarter, thin)
+	}
+}
+
 func TestALoopTakesOnlyCostsThatItKnows(t *testing.T) {
 	if l := must(ParseLoop("far=240ms,lobby=true")); l.Far != 240*time.Millisecond || !l.Lobby || l.Spread != must(ParseLoop("real")).Spread {
 		t.Errorf("got %+v", l)
 	}
-	for _, bad := range []string{"fast", "far=-1s", "cap=0", "early=-1", "backlog=NaN", "far=soon", "stolen=1", "stolen=NaN"} {
+	for _, bad := range []string{"fast", "far=-1s", "cap=0", "early=-1", "backlog=NaN", "far=soon", "stolen=1", "stolen=NaN", "thin=0", "thin=NaN"} {
 		if _, err := ParseLoop(bad); err == nil {
 			t.Errorf("%q was taken", bad)
 		}

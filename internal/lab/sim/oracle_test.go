@@ -161,7 +161,7 @@ func (l *judgedLog) replay(restoreEvery int, judged func(*judgedBlock, [len(aspe
 		b := &l.Blocks[i]
 		effects := h.Apply(b.open())
 		for _, q := range effects.Ended {
-			ended[q.ID] = endedAt{q.Request, q.Ended.Height}
+			ended[q.ID] = q.Request
 		}
 		seen = effectCounts{seen.duties + len(effects.Duties), seen.notices + len(effects.Notices), seen.results + len(effects.Ended), seen.checks + len(effects.Checked)}
 		var digests [len(aspects)]record.Digest

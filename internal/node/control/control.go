@@ -35,6 +35,8 @@ const (
 	Vote   = "vote"    // for an [Order]; the reply is how far that has come
 	Vouch  = "vouch"   // that the disk was not rolled back
 	Orders = "orders"  // the reply lists them
+
+	ListBills = "bills" // for a month; the reply is its [Bills]
 )
 
 // An Order is an emergency order, with its votes so far.

@@ -30,6 +30,8 @@ type Earlier struct {
 	Exists bool
 	End    order.End // of its log, or zero
 	Unread bool      // as under another passphrase
+	// Held is nil unless the backup goes to a [home.Folder]. These files have been checked and copied before.
+	Held home.Stamps
 }
 
 // EarlierAt looks at the file that a backup is to replace.
@@ -53,13 +55,13 @@ func backUpAlone(ctx context.Context, h *home.Home, earlier Earlier, w io.Writer
 	if earlier.Exists && !sure || earlier.Unread && !order.IsNewest(h.MarkFile()) {
 		return ErrMayBeBehind
 	}
-	end, err := checkWhole(ctx, h, h, had)
+	end, err := checkWhole(ctx, h, h, had, earlier.Held)
 	if err != nil {
 		return err
 	} else if end.Before(earlier.End) {
 		return fmt.Errorf("this data, of block %d, is older than that in the earlier backup, of block %d: %w", end.Height, earlier.End.Height, ErrMayBeBehind)
 	}
-	return h.ArchiveThrough(w, h.Data(), end)
+	return h.ArchiveThrough(w, h.Data(), end, earlier.Held)
 }
 
 // BackUpClosed is [BackUp] for a validator whose own databases are closed.
@@ -87,22 +89,22 @@ func BackUpHalted(ctx context.Context, h *home.Home, earlier Earlier, w io.Write
 // BackUp writes a backup of a validator, with the data of a directory that is still.
 // It writes nothing unless a network could be recovered from that data alone, and it
 // has the blocks that the validator had before, which an earlier backup may hold.
-func BackUp(ctx context.Context, h, still *home.Home, had uint64, w io.Writer) error {
-	end, err := checkWhole(ctx, h, still, had)
+func BackUp(ctx context.Context, h, still *home.Home, had uint64, held home.Stamps, w io.Writer) error {
+	end, err := checkWhole(ctx, h, still, had, held)
 	if err != nil {
 		return err
 	}
-	return h.ArchiveThrough(w, still.Data(), end)
+	return h.ArchiveThrough(w, still.Data(), end, held)
 }
 
 // checkWhole returns where the log ends.
-func checkWhole(ctx context.Context, h, still *home.Home, had uint64) (end order.End, _ error) {
+func checkWhole(ctx context.Context, h, still *home.Home, had uint64, held home.Stamps) (end order.End, _ error) {
 	if err := still.MatchFormat(); err != nil {
 		return end, err
 	}
 	base, end, err := order.Examine(ctx, still.LogDir())
 	if err == nil {
-		err = checkStore(ctx, h, still, base, end.Height, had)
+		err = checkStore(ctx, h, still, base, end.Height, had, held)
 	}
 	if err != nil {
 		return end, NotWhole(err)
@@ -111,11 +113,17 @@ func checkWhole(ctx context.Context, h, still *home.Home, had uint64) (end order
 }
 
 // checkStore takes the first and the last block of the log.
-func checkStore(ctx context.Context, h, still *home.Home, base, head, had uint64) error {
+func checkStore(ctx context.Context, h, still *home.Home, base, head, had uint64, held home.Stamps) error {
+	changes, err := held.Changed(still, still.StoreDir())
+	if err != nil {
+		return err
+	}
 	return store.Examine(still.StoreDir(), func(s *store.Store) error {
 		switch reach, err := replica.ReachOf(s); {
 		case err != nil:
 			return err
+		case s.Hole().Exists():
+			return errors.New("it has yet to fetch some old results")
 		case head == 0:
 			return errors.New("its log has no block")
 		case head < had:
@@ -126,6 +134,8 @@ func checkStore(ctx context.Context, h, still *home.Home, base, head, had uint64
 			return fmt.Errorf("its store has come to block %d, and its log ends at block %d", reach.Applied, head)
 		case reach.Checkpoint == 0 && h.Genesis.Version < home.Version:
 			return errors.New("it has no checkpoint, and its log began under earlier rules")
+		case len(held) > 0:
+			return replica.CheckChanges(ctx, h, s, changes)
 		}
 		return replica.CheckStore(ctx, h, s)
 	})

@@ -33,7 +33,7 @@ func checkDisk(h *home.Home) Finding {
 }
 
 func judgeDisk(free float64, sync time.Duration) Finding {
-	const makeRoom = "make room, or lower keep_log and keep_records"
+	const makeRoom = "make room, move history to an archive, or lower keep_log and keep_records"
 	verdict, fix := OK, ""
 	switch {
 	case free < noRoom:

@@ -1,5 +1,5 @@
 // Package doctor checks that a validator has what it needs: a model, the web,
-// its peers, its share of the seal's key, a true clock and a disk. It may run
+// its peers, its share of the seal's key, a true clock, a disk and its archive. It may run
 // beside the validator, which it then asks how it is, and disturbs nothing.
 package doctor
 
@@ -61,6 +61,9 @@ func Examine(ctx context.Context, h *home.Home, page string) []Finding {
 		{"clock", func() Finding { return checkClock(ctx, h.Settings.Web, page) }},
 		{"disk", func() Finding { return checkDisk(h) }},
 	}...)
+	if h.Settings.Archive != nil {
+		checks = append(checks, check{"archive", func() Finding { return checkArchive(ctx, h) }})
+	}
 	if h.Holder() != 0 {
 		checks = append(checks, check{"node", func() Finding { return checkNode(ctx, h.Settings) }})
 	}

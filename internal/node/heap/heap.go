@@ -1,9 +1,10 @@
-// Package heap paces the garbage collector for a process that holds many small objects.
+// Package heap tunes the runtime, and above all its collector, for a process that holds many small objects.
 package heap
 
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -34,7 +35,14 @@ func Tune(ctx context.Context, growth int, limit int64) {
 
 // TuneNode is [Tune] for a node among so many validators. It also takes at once the memory that such a network needs at its peak. The first
 // touch of a page is slow, above all in a virtual machine, and a heap that grew with the load would pay for that at the worst time.
-func TuneNode(ctx context.Context, validators int) { planFor(validators).follow(ctx) }
+//
+// A node that serves no profiler has no use for samples of its allocations, and takes none.
+func TuneNode(ctx context.Context, validators int, isProfiled bool) {
+	if !isProfiled {
+		runtime.MemProfileRate = 0
+	}
+	planFor(validators).follow(ctx)
+}
 
 func planFor(validators int) plan {
 	const fullSize = 400 // validators
@@ -43,6 +51,8 @@ func planFor(validators int) plan {
 
 // follow sets no memory limit, near which the runtime keeps giving back pages that it must soon touch again.
 func (p plan) follow(ctx context.Context) {
+	calmMonitor()
+	go keepHuge(ctx)
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}

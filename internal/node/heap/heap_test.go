@@ -33,7 +33,7 @@ func TestTheRuntimeKeepsToThePlanWithoutStopping(t *testing.T) {
 	t.Setenv("GOMEMLIMIT", "")
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
-		TuneNode(ctx, 20)
+		TuneNode(ctx, 20, true)
 		time.Sleep(time.Second)
 		goal := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
 		metrics.Read(goal)

@@ -26,11 +26,11 @@ func prepare(size, resident int64) {
 	}
 	debug.FreeOSMemory()
 	go func() {
-		const step = 2 << 20 // The process can map nothing while a call lasts.
+		const step = hugePage // The process can map nothing while a call lasts.
 		for _, start := range starts[:resident/piece] {
 			for at := start; at < start+piece; at += step {
 				// This changes no byte, so the runtime may be using them again. A kernel before 5.14 refuses, and supplies them when they are touched.
-				unix.Syscall(unix.SYS_MADVISE, at, step, unix.MADV_POPULATE_WRITE)
+				advise(at, step, unix.MADV_POPULATE_WRITE)
 			}
 		}
 	}()

@@ -48,9 +48,10 @@ const (
 	lockFile      = "lock"
 	controlFile   = "control.json"
 
-	groundsDir   = "grounds"
-	dataDir      = "data"
-	restoringDir = "restoring" // in the data
+	groundsDir     = "grounds"
+	transcriptsDir = "transcripts"
+	dataDir        = "data"
+	restoringDir   = "restoring" // in the data
 	// lostAndFound is in any directory that is a disk of its own, and only root can read it.
 	lostAndFound = "lost+found"
 	// StagingDir is where, in the data, a backup is put together.
@@ -92,6 +93,9 @@ func (h *Home) ControlFile() string { return filepath.Join(h.Dir, controlFile) }
 
 // WebhooksFile is outside Data, since no other node could give it back.
 func (h *Home) WebhooksFile() string { return filepath.Join(h.Dir, "webhooks.json") }
+
+// TranscriptsDir is outside Data, since no snapshot brings them back.
+func (h *Home) TranscriptsDir() string { return filepath.Join(h.Dir, transcriptsDir) }
 
 // GroundsDir is outside Data, since the pages may have changed, and then nothing could give its passages back.
 func (h *Home) GroundsDir() string { return filepath.Join(h.Dir, groundsDir) }

@@ -31,7 +31,20 @@ import (
 // the mark, and changes nothing unless the backup is whole.
 //
 // The data gets the marks of its format last. So no node starts on a restore that was cut short, and the next one finishes it.
-func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
+func Restore(backup io.Reader, dir string) (onlyData bool, _ error) { return restore(backup, nil, dir) }
+
+// RestoreFrom is [Restore] for a backup's file, or its [Folder].
+func RestoreFrom(backup, dir string) (onlyData bool, _ error) {
+	name, _ := FileOf(backup)
+	file, err := os.Open(name)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	return restore(file, &Folder{dir: filepath.Dir(name)}, dir)
+}
+
+func restore(backup io.Reader, parts *Folder, dir string) (onlyData bool, _ error) {
 	h := &Home{Dir: dir}
 	if err := cmp.Or(h.CheckOwner(), os.MkdirAll(dir, 0o700)); err != nil {
 		return false, err
@@ -53,7 +66,7 @@ func Restore(backup io.Reader, dir string) (onlyData bool, _ error) {
 	if err := cmp.Or(h.clearRestoring(), os.MkdirAll(data, 0o700)); err != nil {
 		return false, err
 	}
-	if err := unpack(backup, files.Dir, data); err != nil {
+	if err := unpack(backup, parts, files.Dir, data); err != nil {
 		return false, fmt.Errorf("the backup cannot be read: %w", err)
 	}
 	if err := checkRunnable(files.Dir, data); err != nil {
@@ -279,34 +292,49 @@ func decompressing(backup io.Reader) (_ *zstd.Decoder, err error) {
 	return zstd.NewReader(backup)
 }
 
-// unpack puts a backup's data in one directory, and all its other files in another.
-func unpack(backup io.Reader, dir, data string) error {
+// eachFile visits those in a backup, and fails at the end if that is damaged.
+func eachFile(backup io.Reader, visit func(header *tar.Header, content io.Reader) error) error {
 	plain, err := decompressing(backup)
 	if err != nil {
 		return err
 	}
 	defer plain.Close()
-	archive := tar.NewReader(plain)
-	for {
+	for archive := tar.NewReader(plain); ; {
 		header, err := archive.Next()
 		if err == io.EOF {
 			break
 		} else if err != nil {
 			return err
 		}
-		if err := unpackFile(archive, header, dir, data); err != nil {
+		if err := visit(header, archive); err != nil {
 			return err
 		}
 	}
-	if _, err := io.Copy(io.Discard, plain); err != nil { // The checksum comes last.
-		return err
-	} else if !exists(filepath.Join(dir, SettingsFile)) {
-		return errors.New("it is not a validator's")
-	}
-	return nil
+	_, err = io.Copy(io.Discard, plain) // The checksum comes last.
+	return err
 }
 
-func unpackFile(content io.Reader, header *tar.Header, dir, data string) error {
+// unpack puts a backup's data in one directory, and all its other files in another.
+func unpack(backup io.Reader, parts *Folder, dir, data string) error {
+	err := eachFile(backup, func(header *tar.Header, content io.Reader) error {
+		return unpackFile(header, dir, data, func(to io.Writer) error {
+			p, isPart := partIn(header)
+			if !isPart {
+				_, err := io.Copy(to, content)
+				return err
+			} else if parts == nil {
+				return errors.New("it needs the rest of its folder")
+			}
+			return parts.read(p, to)
+		})
+	})
+	if err == nil && !exists(filepath.Join(dir, SettingsFile)) {
+		return errors.New("it is not a validator's")
+	}
+	return err
+}
+
+func unpackFile(header *tar.Header, dir, data string, write func(io.Writer) error) error {
 	if !filepath.IsLocal(header.Name) || header.Typeflag != tar.TypeReg {
 		return fmt.Errorf("it holds %q, which no backup does", header.Name)
 	}
@@ -325,8 +353,7 @@ func unpackFile(content io.Reader, header *tar.Header, dir, data string) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, content)
-	return errors.Join(err, file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(path)))
+	return errors.Join(write(file), file.Sync(), file.Close(), durable.SyncDir(filepath.Dir(path)))
 }
 
 func exists(path string) bool {

@@ -55,7 +55,7 @@ func TestABackupHasNoStatementsWhereverTheyWereMoved(t *testing.T) {
 		var backup bytes.Buffer
 		noError(t, h.Archive(&backup, ""))
 		fresh := directory(t, nil)
-		noError(t, unpack(&backup, fresh.Dir, fresh.Data()))
+		noError(t, unpack(&backup, nil, fresh.Dir, fresh.Data()))
 		if fresh.content(moved) != "" {
 			t.Errorf("it holds %s", moved)
 		}
@@ -92,7 +92,7 @@ func TestABackupLeavesOutDataThatWasMovedAwayAndNoNamesake(t *testing.T) {
 	var backup bytes.Buffer
 	noError(t, errors.Join(os.Symlink("a-lost-disk", filepath.Join(h.Dir, "data.lost")), h.Archive(&backup, "")))
 	fresh := directory(t, nil)
-	noError(t, unpack(&backup, fresh.Dir, fresh.Data()))
+	noError(t, unpack(&backup, nil, fresh.Dir, fresh.Data()))
 	if names, _ := filepath.Glob(filepath.Join(fresh.Dir, "data*")); len(names) != 2 || fresh.content("datacentre.pem")+fresh.content("datacentre/cert") != "keycert" {
 		t.Errorf("it holds %v", names)
 	}

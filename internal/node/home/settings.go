@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/config"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/store/archive"
 	"github.com/tallyhall/tallyhall/internal/web"
 )
 
@@ -49,6 +50,10 @@ type Settings struct {
 	// Name one to serve old votes from a cheaper disk. It is off since it grows for good, and results need
 	// no votes. The saving was not measured; see journal/shelf.md.
 	ColdRecords string `json:"cold_records,omitempty"`
+	// Archive is where results, votes and events all go, for good. KeepRecords then has no effect, and ColdRecords is only read.
+	// An old question takes under 40 bytes of this disk with one, and 400 without. It is off since it needs your
+	// storage. Turn it on in production; see journal/archive.md.
+	Archive *archive.Config `json:"archive,omitempty"`
 
 	// ExcuseForksThrough is the height up to which another history's seals raise no
 	// alarm. Operators set it together, once they have chosen which history to keep.
@@ -76,6 +81,18 @@ const DefaultKeepRecords = 30 * 24 * time.Hour
 // Retention returns KeepLog and KeepRecords, or their defaults.
 func (s *Settings) Retention() (log, records time.Duration) {
 	return s.KeepLog.Or(time.Hour), s.KeepRecords.Or(DefaultKeepRecords)
+}
+
+// OpenArchive returns nil if the settings name none. Each process that writes to it must give a role of its own.
+func (h *Home) OpenArchive(role string) (*archive.Archive, error) {
+	if h.Settings.Archive == nil {
+		return nil, nil
+	}
+	a, err := archive.Open(h.Settings.Archive, h.Network, fmt.Sprint(role, "-", h.Settings.Self))
+	if err != nil {
+		return nil, fmt.Errorf("the archive's settings: %w", err)
+	}
+	return a, nil
 }
 
 // A LogFormat is "text", the default, or "json".

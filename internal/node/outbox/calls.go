@@ -13,26 +13,42 @@ import (
 func (o *Outbox) TooLate() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.callBy, o.answered, o.mayLead = time.Now().Add(blockPatience), false, false
+	o.callBy, o.answered, o.mayLead, o.mayReveal = time.Now().Add(blockPatience), false, false, false
 }
 
 // FirstCall says that the block at height is being voted on. What is ready leaves now, unless a response to the one before is yet to join it.
 func (o *Outbox) FirstCall(height uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.call(o.height+1 >= height)
+	hasApplied := o.height+1 >= height
+	o.prompt = o.prompt && hasApplied // A hall that has stalled must not keep back what needs no hall.
+	o.call(hasApplied)
 }
 
 // LastCall says that those votes are ending. If nothing has left since the block was made, what is ready waits no longer.
 // From now on one batch may also lead the response, so that the next proposer can spread it while this block is applied.
+//
+// So may the reveals that this block brings about once it is decided, since the hall may be too slow for the next.
+// If the last block brought some, this one probably will, and all else that is ready waits to go with them.
 func (o *Outbox) LastCall() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.heldUntil = time.Time{}
-	if o.mayLead = true; o.isWorthABatch() {
+	o.mayLead, o.mayReveal, o.revealed = !o.revealed, true, false
+	if o.mayLead && o.isWorthABatch() {
 		o.sendBy(time.Now())
 	}
 	o.call(true)
+}
+
+// Flush follows [Outbox.LastCall] if nothing that leaves later can catch the next block. It sends what is ready, however little that is.
+func (o *Outbox) Flush() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.mayReveal = false
+	if !o.due.IsZero() {
+		o.sendBy(time.Now())
+	}
 }
 
 // isWorthABatch reports whether what is ready would hold up the next block for longer than

@@ -222,6 +222,60 @@ func TestOnlySharesAndRevealsJumpTheTimer(t *testing.T) {
 	})
 }
 
+func TestARevealAheadOfTheHallWaitsForTheResponseUnlessTheHallStalls(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		share := record.Records{Shares: []record.Share{{Height: 1}}}
+		d.Say(share)
+		d.block(d.sent(linger, 1)...) // It is prompt.
+		d.Say(share)
+		d.sent(linger, 1)
+
+		d.Say(record.Records{Reveals: []record.Reveal{{Hearing: 1}}})
+		d.sent(blockPatience/4, 0)
+		d.TooLate()
+		d.FirstCall(d.Outbox.height + 2)
+		d.LastCall()
+		d.sent(0, 1)
+	})
+}
+
+func TestRevealsAheadOfTheHallLeaveAtOnceIfTheyCanCatchTheNextBlock(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		d.Say(share(d.height))
+		d.block(d.sent(linger, 1)...) // It is prompt.
+		d.Say(share(d.height))
+		d.sent(linger, 1)
+		reveal := func(hearing record.HearingID) { d.Say(record.Records{Reveals: []record.Reveal{{Hearing: hearing}}}) }
+
+		d.TooLate()
+		d.LastCall()
+		reveal(1)
+		reveal(2)
+		d.sent(linger, 1)
+		reveal(3)
+		d.sent(2*linger, 0)
+
+		d.TooLate()
+		for hearing := range record.HearingID(50) {
+			d.Say(commit(hearing))
+		}
+		d.LastCall()
+		d.sent(2*linger, 0)
+		reveal(4)
+		if batch := d.sent(linger, 1)[0].Batch; len(batch.Commits) != 50 || len(batch.Reveals) != 2 {
+			t.Errorf("the batch has %d commitments and %d reveals", len(batch.Commits), len(batch.Reveals))
+		}
+
+		d.TooLate()
+		d.LastCall()
+		d.Flush()
+		reveal(5)
+		d.sent(2*linger, 0)
+	})
+}
+
 func TestOneBatchAnswersEachBlock(t *testing.T) {
 	run(t, func(d *rig) {
 		d.greet()
@@ -374,6 +428,21 @@ func TestANodeWhoseResponsesAreAwaitedSendsOneBatchABlock(t *testing.T) {
 		d.sent(linger, 0)
 		d.block(response...)
 		d.sent(0, 1)
+	})
+}
+
+func TestAFlushSendsEvenOneRecordThatMissedTheResponse(t *testing.T) {
+	run(t, func(d *rig) {
+		d.greet()
+		d.Say(share(d.height))
+		d.sent(linger, 1)
+		d.Say(commit(1))
+		d.LastCall()
+		d.sent(linger, 0)
+		d.Flush()
+		d.sent(0, 1)
+		d.Flush()
+		d.sent(linger, 0)
 	})
 }
 

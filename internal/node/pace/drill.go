@@ -84,9 +84,7 @@ func (d *drill) round() (seats int, took time.Duration) {
 }
 
 // Ended implements [hall.Archive]. No question is asked twice.
-func (*drill) Ended(record.QuestionID) (record.Digest, uint64, bool) {
-	return record.Digest{}, 0, false
-}
+func (*drill) Ended(record.QuestionID, record.Digest) (same, ok bool) { return false, false }
 
 func (d *drill) request(kind record.Kind, key, subject, body string) {
 	d.said[0].Requests = append(d.said[0].Requests, record.Request{Kind: kind, App: app, Key: key, Subject: subject, Body: []byte(body)})

@@ -29,8 +29,13 @@ func (r *Replica) ForeseeAppeals(entry []byte, height uint64) (all []kernel.Duty
 		appeal := &batch.Requests[i]
 		var duties []kernel.Duty
 		var key ed25519.PublicKey
-		r.Read(func(h *hall.Hall) { duties, key = h.ForeseeAppeal(appeal) })
-		told = told || key != nil
+		r.Read(func(h *hall.Hall) {
+			if h.HasNoSeatIn(appeal) {
+				told = true
+			} else if duties, key = h.ForeseeAppeal(appeal); key != nil {
+				told = true
+			}
+		})
 		if len(duties) > 0 && !appeal.SignedBy(r.network, key) {
 			return nil, true
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
 )
 
 // An Ended is a question as the archive keeps it.
@@ -104,7 +105,7 @@ func (r *Replica) HistoryOf(app string, after uint64, limit int) (history []Ende
 // Those are the results and the notices on its contracts, and of what it asked.
 func (r *Replica) UneventfulUntil(app string, seq uint64) (uint64, error) {
 	last, errLast := r.lastSealedResult() // First, so that the index knows of every result that is passed.
-	next, err := r.stored().NextOfApp(app, seq)
+	next, err := r.stored().ForClients().NextOfApp(app, seq)
 	err = cmp.Or(errLast, err)
 	if err != nil || next == 0 || next > last {
 		return max(seq, last), err
@@ -138,7 +139,7 @@ func (r *Replica) lastSealedResult() (uint64, error) {
 
 // resultBefore returns the last seq below another, or 0. A recovery leaves numbers unused.
 func (r *Replica) resultBefore(next uint64) (seq uint64, err error) {
-	err = r.store.Before(next, func(result store.Result) bool {
+	err = r.store.ForClients().Before(next, func(result store.Result) bool {
 		seq = result.Location.Seq
 		return false
 	})
@@ -153,7 +154,7 @@ func (r *Replica) Notices(ended, height uint64, visit func(ended, height uint64,
 	if err != nil {
 		return err
 	}
-	return r.store.Notices(ended, height, func(n store.Notices) bool {
+	return r.store.ForClients().Notices(ended, height, func(n store.Notices) bool {
 		return (n.Height < newest || n.Height <= sealed) && visit(n.Ended, n.Height, n.List)
 	})
 }
@@ -165,7 +166,7 @@ func (r *Replica) Lacking(ended, height uint64) (uint64, error) {
 		return lacking, err
 	}
 	after := uint64(math.MaxUint64)
-	if err := r.store.After(ended-1, func(last store.Result) bool { after = last.Location.Height + 1; return false }); err != nil {
+	if err := r.store.ForClients().After(ended-1, func(last store.Result) bool { after = last.Location.Height + 1; return false }); err != nil {
 		return 0, err
 	}
 	return r.store.NextLacking(max(height, after))
@@ -202,7 +203,7 @@ func (r *Replica) ProveAt(height uint64, statement record.Statement) (*seal.Proo
 }
 
 func (r *Replica) proveLeaf(height uint64, leaf record.Digest, statement []byte) (*seal.Proof, error) {
-	tree, err := r.tree(r.stored(), height)
+	tree, err := r.tree(r.stored().ForClients(), height)
 	if err != nil {
 		return nil, err
 	}
@@ -210,16 +211,16 @@ func (r *Replica) proveLeaf(height uint64, leaf record.Digest, statement []byte)
 	if index < 0 {
 		return nil, fmt.Errorf("height %d has no leaf %s", height, leaf)
 	}
-	return r.prove(r.store, height, index, statement)
+	return r.prove(r.store.ForClients(), height, index, statement)
 }
 
 // SealAt proves a height's total, which every sealed height has as its second leaf.
 func (r *Replica) SealAt(height uint64) (*seal.Proof, error) {
-	level, err := r.stored().Level(height)
+	level, err := r.stored().ForClients().Level(height)
 	if err != nil {
 		return nil, err
 	}
-	return r.prove(r.store, height, 1, record.Encode(level.Summary()))
+	return r.prove(r.store.ForClients(), height, 1, record.Encode(level.Summary()))
 }
 
 // EndedCount returns the Seq of the last result. Until a recovery, that is how many questions have ended.
@@ -304,15 +305,24 @@ func (r *Replica) tree(from *store.Store, height uint64) (*seal.Tree, error) {
 // archive lets the hall tell a repeated question from a new one.
 type archive struct{ *Replica }
 
-func (a archive) Ended(id record.QuestionID) (request record.Digest, height uint64, ok bool) {
+func (a archive) Ended(id record.QuestionID, request record.Digest) (same, ok bool) {
+	v := a.indexed(id)
+	ok = endedBy(v, a.ended.Load())
+	return ok && v.AskedBy(request), ok
+}
+
+func (a archive) indexed(id record.QuestionID) ids.Value {
 	if a.applying != nil {
-		if location, looked := a.applying.rehearsal.archived[id]; looked {
-			return location.Request, location.Height, location.Height > 0
+		if v, looked := a.applying.rehearsal.archived[id]; looked {
+			return v
 		}
 	}
-	location, found, err := a.stored().Locate(id)
+	values, err := a.stored().Locate(id)
 	if err != nil {
 		a.store.Halt(err) // the hall is halfway through a block, and a guess could give the question a second answer
 	}
-	return location.Request, location.Height, found
+	return values[0]
 }
+
+// endedBy reports whether a question is among the results up to a seq. The store of a node that replays the log also has later ones.
+func endedBy(v ids.Value, last uint64) bool { return v.Seq() > 0 && v.Seq() <= last }

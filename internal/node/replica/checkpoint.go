@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
 	"github.com/tallyhall/tallyhall/internal/store/shelf"
 )
 
@@ -80,6 +82,18 @@ func ReadLabel(saved io.Reader) (label Label, err error) {
 	return label, err
 }
 
+// MostIDSumBytes is the most that [ReadIDSum] reads.
+const MostIDSumBytes = 2 * len(ids.Sum{}.Hash)
+
+// ReadIDSum reads the sum of all ids, with which a checkpoint's content begins.
+func ReadIDSum(content io.Reader) (sum ids.Sum, _ error) {
+	start, err := io.ReadAll(io.LimitReader(content, int64(MostIDSumBytes)))
+	if err == nil {
+		_, err = record.DecodeFirst(start, &sum)
+	}
+	return sum, err
+}
+
 // A summary is all of a replica but its hall.
 type summary struct {
 	_        struct{} `cbor:",toarray"`
@@ -93,6 +107,7 @@ type summary struct {
 	Due      certificate.Clock // when the checkpoint's statement is
 	Lobby    []lobbyEntry
 	Register []byte
+	LastOf   map[string]uint64
 }
 
 // A draft is a checkpoint that is not sealed yet.
@@ -154,7 +169,7 @@ func (r *Replica) take() *draft {
 	d.due += min(time.Duration(d.cut.Rows())*summingARow, mostSumming)
 	first := record.Encode(summary{
 		Link: r.link, Noticed: r.noticed, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
-		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due, Lobby: r.lobby.entries, Register: r.register.Snapshot(),
+		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due, Lobby: r.lobby.entries, Register: r.register.Snapshot(), LastOf: r.lastOf,
 	})
 	latest, frozen, wanted := *r.latest.Load(), r.hall.Freeze(), !r.saving.Load()
 	if latest.ids == nil {
@@ -244,6 +259,7 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 		return fmt.Errorf("restore the checkpoint of height %d: %w", label.Height, err)
 	}
 	r.link, r.noticed = s.Link, s.Noticed
+	maps.Copy(r.lastOf, s.LastOf)
 	if label.Proof.Height == label.Height { // An upgrade's is under its own height's root, and so cannot name that.
 		r.link.Height = label.Height
 		r.link.Root, _ = label.Proof.Root() // It has been verified.

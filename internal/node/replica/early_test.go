@@ -42,6 +42,7 @@ func ended(t *testing.T) (s *story, isProved func() bool) {
 
 func TestAFloodedSealProvesAResultOnceItsBlockLasts(t *testing.T) {
 	s, isProved := ended(t)
+	s.digest() // Each counts the shelf's rows that have changed since the last.
 	link, state := s.Unsealed()[0], s.digest()
 	changed, stop := s.Watch(record.QuestionFor("app", "k"))
 	defer stop()

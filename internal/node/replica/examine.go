@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"runtime"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -47,14 +50,72 @@ func labelOf(s *store.Store) (Label, error) {
 
 // CheckStore is [Replica.Scrub] at full speed, for a store that needs no hall.
 func CheckStore(ctx context.Context, h *home.Home, s *store.Store) error {
-	verifier, err := seal.NewVerifier(h.Network, h.Genesis.Seal.Key)
+	r, err := checkState(ctx, h, s)
 	if err != nil {
 		return err
+	}
+	last, err := s.LastSealed()
+	if err == nil {
+		err = r.scrubIDs(ctx, context.Context.Err)
+	}
+	if err == nil {
+		err = r.checkRanges(ctx, heightRange{s.Floor(), last})
+	}
+	if err != nil {
+		return err
+	}
+	return s.ReadAll(ctx.Err)
+}
+
+// CheckChanges is [CheckStore] for a store that has passed that before some changes. It takes time in proportion to those, and to the present state.
+func CheckChanges(ctx context.Context, h *home.Home, s *store.Store, changes store.Changes) error {
+	r, err := checkState(ctx, h, s)
+	if err != nil {
+		return err
+	}
+	changedIDs, heights, readErr := s.ReadChanged(ctx, changes)
+	sealed, sumErr := r.savedIDs()
+	if err := cmp.Or(readErr, sumErr); err != nil {
+		return err
+	}
+	var ranges []heightRange
+	for _, height := range heights {
+		ranges = append(ranges, heightRange{height - 1, height})
+	}
+	if err := r.checkRanges(ctx, ranges...); err != nil || 2*changedIDs < sealed.Count {
+		return err
+	}
+	return r.scrubIDs(ctx, context.Context.Err) // That costs about as much as to copy those tables.
+}
+
+// checkState returns a replica with no hall, once it has held the store's checkpoint and shelf to their seal.
+func checkState(ctx context.Context, h *home.Home, s *store.Store) (*Replica, error) {
+	verifier, err := seal.NewVerifier(h.Network, h.Genesis.Seal.Key)
+	if err != nil {
+		return nil, err
 	}
 	r := &Replica{Inspector: NewInspector(h.Network, h.Genesis), store: s, verifier: verifier}
 	label, err := labelOf(s)
 	if err == nil {
 		err = r.checkShelf(label)
 	}
-	return cmp.Or(r.Scrub(ctx, context.Context.Err), err)
+	return r, cmp.Or(r.scrubState(ctx, context.Context.Err), err)
+}
+
+type heightRange struct{ after, through uint64 }
+
+// checkRanges takes half of the cores, since the node may be at work.
+func (r *Replica) checkRanges(ctx context.Context, ranges ...heightRange) error {
+	const atOnce = 4 // heights, for one core
+	jobs, jobsCtx := errgroup.WithContext(ctx)
+	jobs.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
+	for _, heights := range ranges {
+		for after := max(heights.after, r.store.Floor()); after < heights.through && jobsCtx.Err() == nil; after += atOnce {
+			jobs.Go(func() (err error) {
+				defer r.store.Rescue(&err)
+				return r.scrubRange(jobsCtx, after, min(after+atOnce, heights.through), thoroughly, context.Context.Err)
+			})
+		}
+	}
+	return cmp.Or(jobs.Wait(), ctx.Err())
 }

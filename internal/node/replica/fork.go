@@ -24,7 +24,7 @@ func (r *Replica) Contradict(proofs ...seal.Proof) (*seal.Fork, error) {
 				return &fork, nil
 			}
 		}
-		height, err := r.store.NextSealed(theirs.Height)
+		height, err := r.store.ForClients().NextSealed(theirs.Height)
 		if err != nil {
 			return nil, err
 		} else if height == 0 {
@@ -43,9 +43,10 @@ func (r *Replica) Contradict(proofs ...seal.Proof) (*seal.Fork, error) {
 
 // proveLink proves which sealed height came before this one.
 func (r *Replica) proveLink(height uint64) (*seal.Proof, error) {
-	link, _, err := r.sealedBefore(height)
+	from := r.store.ForClients()
+	link, _, err := sealedBefore(from, height)
 	if err != nil {
 		return nil, err
 	}
-	return r.prove(r.store, height, 0, record.Encode(record.Statement{Link: &link}))
+	return r.prove(from, height, 0, record.Encode(record.Statement{Link: &link}))
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/ed25519"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -114,24 +115,35 @@ func (h *history) asks() []record.Request {
 	return asks
 }
 
-// fill asks until the first windows close. It saves time by taking the requests for signed.
+// fill asks until the first windows close.
 func (h *history) fill() {
 	var saving sync.WaitGroup
 	defer saving.Wait()
 	for range h.heard / perBlock {
-		block, asks := h.Inspect(h.next(h.votes(nil)...)), h.asks()
-		block.Batches = append(block.Batches, record.Verified{Batch: &record.Batch{From: 1, Height: block.Height - 1, Records: record.Records{Requests: asks}}})
-		block.Entries = append(block.Entries, (&record.Batch{From: 1}).Sign(h.network, h.keys[1])) // for a checkpoint
-		for i := range asks {
-			asks[i].Checked = &precheck{key: [32]byte(h.genesis.Validators[0].Key), signed: true}
-		}
-		applied, err := h.Apply(block)
-		h.mustTake(applied, err)
-		h.log = append(h.log, order.Block{})
-		if applied.Checkpoint != nil {
-			saving.Wait()
-			saving.Go(func() { h.must(h.Save(applied.Checkpoint)) })
-		}
+		applied, err := h.Apply(h.blockOfAsks())
+		h.keepAside(applied, err, &saving)
+	}
+}
+
+// blockOfAsks saves time by taking the requests for signed.
+func (h *history) blockOfAsks() *Block {
+	block, asks := h.Inspect(h.next(h.votes(nil)...)), h.asks()
+	block.Batches = append(block.Batches, record.Verified{Batch: &record.Batch{From: 1, Height: block.Height - 1, Records: record.Records{Requests: asks}}})
+	block.Entries = append(block.Entries, (&record.Batch{From: 1}).Sign(h.network, h.keys[1])) // for a checkpoint
+	for i := range asks {
+		asks[i].Signature = make([]byte, ed25519.SignatureSize)
+		asks[i].Checked = &precheck{key: [32]byte(h.genesis.Validators[0].Key), signed: true}
+	}
+	return block
+}
+
+// keepAside ends such a block, and saves any checkpoint while the next ones are applied.
+func (h *history) keepAside(applied Applied, err error, saving *sync.WaitGroup) {
+	h.mustTake(applied, err)
+	h.log = append(h.log, order.Block{})
+	if applied.Checkpoint != nil {
+		saving.Wait()
+		saving.Go(func() { h.must(h.Save(applied.Checkpoint)) })
 	}
 }
 
@@ -193,8 +205,9 @@ func oldQuestion(seq uint64) record.QuestionID { return record.QuestionFor("old"
 func (h *history) makeUp() {
 	random := rand.NewChaCha8([32]byte{})
 	for seq, height := uint64(1), uint64(oldHeights); seq <= h.results; height++ {
-		block := store.Block{Level: store.Level{Height: height}, Seals: map[uint64][]byte{height: make([]byte, len(seal.Signature{}))}}
-		leaves := statements{block: &block}
+		var leaves statements
+		block := &leaves.block
+		block.Level.Height, block.Seals = height, map[uint64][]byte{height: make([]byte, len(seal.Signature{}))}
 		for ; len(block.Results) < 250; seq++ {
 			r := store.Result{Location: store.Location{Seq: seq, Height: height}, ID: oldQuestion(seq), Record: make([]byte, recordBytes)}
 			r.Contract, r.Rank = fmt.Sprint("policy-", seq%policies), seq
@@ -207,7 +220,7 @@ func (h *history) makeUp() {
 			}})
 			block.Results = append(block.Results, r)
 		}
-		h.must(h.store.Write(block))
+		h.must(h.store.Write(*block))
 	}
 }
 

@@ -3,6 +3,7 @@ package replica
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"runtime"
 	"slices"
 	"sync"
@@ -42,6 +43,7 @@ type Inspector struct {
 	signedFor atomic.Pointer[record.Network] // likewise
 	preview   atomic.Pointer[preview]
 	responses responses
+	rooms     spares[record.Room]
 	passed    *lru.Cache[signature, pass]
 	keys      *lru.Cache[signer, ed25519.PublicKey] // those that the hall lately asked about
 	wary      [hall.MaxValidators]atomic.Uint64     // by validator: until which height
@@ -77,6 +79,7 @@ type Block struct {
 	// SignedFor is the network in this block's history: see [record.Network.In].
 	SignedFor record.Network
 
+	lent
 	spentSeqs  uint64 // its results are numbered above this
 	prechecks  []precheck
 	lastSigned signedRequest // which the rest of a bundle share
@@ -104,7 +107,7 @@ type signedRequest struct {
 func NewInspector(network record.Network, genesis *home.Genesis) *Inspector {
 	passed, _ := lru.New[signature, pass](recentEntries) // fails only for a size below 1
 	keys, _ := lru.New[signer, ed25519.PublicKey](recentSigners)
-	in := &Inspector{network: network, passed: passed, keys: keys}
+	in := &Inspector{network: network, passed: passed, keys: keys, rooms: make(spares[record.Room], blocksUnderWay)}
 	in.responses.offered, in.responses.expected = map[record.Validator]uint64{}, map[record.Validator]uint64{}
 	in.ahead.Store(begun(genesis.Epoch(network), nil, 0))
 	in.signedFor.Store(&network)
@@ -138,11 +141,11 @@ func (in *Inspector) hasPassed(entry []byte, e *Epoch, signedFor record.Network)
 
 // open returns the batch of each entry that counts in a block, and zero for the others.
 func (in *Inspector) open(b *Block, entries [][]byte) []record.Verified {
-	opened := make([]record.Verified, len(entries))
+	opened, room := make([]record.Verified, len(entries)), b.takeRoom()
 	var signings []record.Signing
 	var unchecked []int
 	for i, entry := range entries {
-		batch, err := record.Peek(entry)
+		batch, err := room.Peek(entry)
 		if err != nil || !outbox.Counts(batch, b.Height) {
 			continue
 		}
@@ -176,7 +179,10 @@ func (in *Inspector) Inspect(raw order.Block) (b *Block) {
 
 func (in *Inspector) newBlock(raw order.Block, e *Epoch) *Block {
 	heard := hall.Block{Height: raw.Height, Time: raw.Time, Lag: raw.Lag, Proposer: record.Validator(raw.Proposer)}
-	return &Block{Block: heard, Epoch: e, SignedFor: in.network.In(raw.History), spentSeqs: record.SpentSeqs(raw.Recovered())}
+	b := &Block{Block: heard, Epoch: e, SignedFor: in.network.In(raw.History), spentSeqs: record.SpentSeqs(raw.Recovered())}
+	b.spareRooms = in.rooms
+	b.holders.Store(1)
+	return b
 }
 
 func (in *Inspector) inspect(b *Block, entries [][]byte, cores int) *Block {
@@ -201,7 +207,8 @@ func (in *Inspector) checkRequests(b *Block, cores int) []precheck {
 	for _, batch := range b.Batches {
 		most = min(most+len(batch.Requests), maxAhead)
 	}
-	jobs, signings, prechecks := make([]precheck, 0, most), make([]record.Signing, 0, most), make(map[signedRequest]*precheck, most)
+	jobs, signings := make([]precheck, 0, most), make([]record.Signing, 0, most)
+	latest := make(map[uint64]int32, most) // by the start of its signature: the place of a job, from 1
 	for _, batch := range b.Batches {
 		for i := 0; i < len(batch.Requests) && len(jobs) < most && b.Height > in.wary[batch.From].Load(); i++ {
 			request := &batch.Requests[i]
@@ -209,13 +216,13 @@ func (in *Inspector) checkRequests(b *Block, cores int) []precheck {
 			if !known {
 				continue
 			}
-			id := in.identify(request, key)
-			job := prechecks[id]
-			if job == nil {
-				jobs, signings = append(jobs, precheck{key: id.key, carrier: batch.From}), append(signings, record.NewSigning(key, id.message, request.Signature))
-				job, prechecks[id] = &jobs[len(jobs)-1], &jobs[len(jobs)-1]
+			signing, start := record.NewSigning(key, request.Message(in.network), request.Signature), binary.LittleEndian.Uint64(request.Signature)
+			place := latest[start]
+			if place == 0 || !signing.Equal(&signings[place-1]) {
+				jobs, signings = append(jobs, precheck{key: [ed25519.PublicKeySize]byte(key), carrier: batch.From}), append(signings, signing)
+				place, latest[start] = int32(len(jobs)), int32(len(jobs))
 			}
-			request.Checked = job
+			request.Checked = &jobs[place-1]
 		}
 	}
 	for i, genuine := range inGroups(signings, cores, record.Genuine) {

@@ -4,6 +4,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
 )
 
 // A Decision is a block that the hall has taken, and the store has not.
@@ -19,11 +20,12 @@ type Decision struct {
 	draft    *draft        // whose statement is under its root
 	unsealed []record.Link // once it has been decided
 	kept     chan struct{}
-	ids      *store.IDSum // see [pending]
+	ids      *ids.Sum // see [pending]
+	endings  *pending
 }
 
-func newDecision(block *Block) *Decision {
-	d := &Decision{leaves: spareStatements.Get().(*statements), replayed: block.stored != nil, kept: make(chan struct{}), ids: new(store.IDSum)}
+func (r *Replica) newDecision(block *Block) *Decision {
+	d := &Decision{leaves: r.statements.take(), replayed: block.stored != nil, kept: make(chan struct{}), ids: new(ids.Sum)}
 	d.Block, d.leaves.block.Level.Height = block.Block, block.Height
 	return d
 }
@@ -33,7 +35,16 @@ type pending struct {
 	height uint64
 	ended  []*certificate.Question
 	kept   chan struct{}
-	ids    *store.IDSum // of all results up to these, by then; nil before the first block after a start
+	ids    *ids.Sum // of all results up to these, by then; nil before the first block after a start
+
+	// These are known once the block has its root.
+	leaves []record.Digest // of their results
+	last   uint64          // the seq of the last
+}
+
+// indexed returns what the index of ids will have for one of them.
+func (p *pending) indexed(i int) ids.Value {
+	return ids.NewValue(p.last-uint64(len(p.ended)-1-i), p.ended[i].Request, p.leaves[i])
 }
 
 func nothingPending(height uint64) *pending {
@@ -44,13 +55,14 @@ func nothingPending(height uint64) *pending {
 
 // Keep stores a decision, and wakes those who wait for it. It may run beside the next Decide, and never reads the hall.
 func (r *Replica) Keep(d *Decision) (Applied, error) {
-	defer d.leaves.release()
+	defer r.statements.leave(d.leaves)
+	defer d.leaves.reset()
 	err := r.store.Err()
 	if !d.replayed {
-		err = r.store.Write(*d.leaves.block)
+		err = r.store.Write(d.leaves.block)
 	}
 	for i, q := range d.Effects.Ended {
-		r.ids.Add(q.ID, d.leaves.block.Level.Total.Ended-uint64(len(d.Effects.Ended)-1-i))
+		r.ids.Add(q.ID, d.endings.indexed(i))
 	}
 	*d.ids = r.ids
 	close(d.kept)

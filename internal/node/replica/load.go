@@ -57,6 +57,9 @@ func NewLoader(network record.Network, genesis *home.Genesis, s *store.Store, he
 	if r.ids, err = s.SumIDs(head.Ended, func() error { return nil }); err != nil {
 		return nil, err
 	}
+	if r.lastOf, err = s.ForClients().LastOfOwners(head.Ended); err != nil {
+		return nil, err
+	}
 	r.link, r.last.logBytes = link, head.LogBytes
 	r.ended.Store(head.Ended)
 	r.logBytes.Store(head.LogBytes)
@@ -85,7 +88,7 @@ func (l *Loader) Finish(last record.Statement) error {
 	r, now := l.replica, l.hall.Now()
 	l.draft = r.take()
 	<-l.draft.encoded
-	leaves := &statements{block: &store.Block{Level: store.Level{Height: now.Height}}}
+	leaves := &statements{block: store.Block{Level: store.Level{Height: now.Height}}}
 	r.state(leaves, Applied{Block: hall.Block{Time: time.UnixMilli(now.Unix)}}, l.draft, new(Block))
 	leaves.add(last)
 	l.Level = leaves.block.Level

@@ -57,10 +57,11 @@ func (r *Replica) Sealed(ctx context.Context, page *register.Page) (seal.Proof, 
 }
 
 // archived is for the register, while a root is worked out. If the disk fails, so does that.
-func (r *Replica) archived(id record.QuestionID, height uint64) bool {
-	location, found, err := r.store.Locate(id)
+func (r *Replica) archived(id record.QuestionID) bool {
+	values, err := r.store.Locate(id)
 	if err != nil {
 		_ = r.store.Fail(err)
+		return false
 	}
-	return found && location.Height < height
+	return endedBy(values[0], r.endedBefore)
 }

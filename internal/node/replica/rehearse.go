@@ -10,7 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
-	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
 )
 
 // A block is known two rounds of voting before it is decided, and a node has
@@ -34,7 +34,9 @@ func (p *preview) shows(raw order.Block, e *Epoch) bool {
 // need not. It takes one core, and leaves the rest to the vote.
 func (in *Inspector) Preview(raw order.Block) *Block {
 	p := &preview{raw: raw, epoch: in.ahead.Load()}
-	p.block = sync.OnceValue(func() *Block { return in.inspect(in.newBlock(raw, p.epoch), raw.Entries, 1) })
+	b := in.newBlock(raw, p.epoch)
+	b.holders.Add(1) // for this caller, as well as that of Inspect
+	p.block = sync.OnceValue(func() *Block { return in.inspect(b, raw.Entries, 1) })
 	in.preview.Store(p)
 	return p.block()
 }
@@ -43,7 +45,7 @@ func (in *Inspector) Preview(raw order.Block) *Block {
 type rehearsal struct {
 	done     bool
 	seals    []seal.Seal
-	archived map[record.QuestionID]store.Location // the questions that it asks or appeals; zero for one that has not ended
+	archived map[record.QuestionID]ids.Value // the questions that it asks or appeals; zero for one that has not ended
 }
 
 // Rehearse readies a block for Apply, if it is the next one.
@@ -59,15 +61,26 @@ func (r *Replica) Rehearse(block *Block) {
 	if block.Votes != nil {
 		parts.Go(func() { r.hall.Rehearse(block.Votes, onEveryCore) })
 	}
+	var keepShelf func()
+	parts.Go(func() { keepShelf = r.hall.ReadShelf(block.Block, onManyGoroutines) })
 	isSuspect := func(batch record.Verified) bool {
 		return len(batch.Requests) == 0 || block.Height <= r.wary[batch.From].Load()
 	}
 	r.hall.Books().ReadAhead(slices.DeleteFunc(slices.Clone(taken), isSuspect))
 	parts.Wait()
+	keepShelf()
 }
 
 // onEveryCore does some jobs. Each core takes the next when it is free, since some may have other work.
-func onEveryCore(jobs int, do func(job int)) {
+func onEveryCore(jobs int, do func(job int)) { onGoroutines(runtime.GOMAXPROCS(0), jobs, do) }
+
+// onManyGoroutines is for jobs that may wait for the disk, which serves many reads at once.
+func onManyGoroutines(jobs int, do func(job int)) {
+	const most, jobsEach = 32, 16
+	onGoroutines(min(most, 1+jobs/jobsEach), jobs, do)
+}
+
+func onGoroutines(goroutines, jobs int, do func(job int)) {
 	var taken atomic.Int64
 	work := func() {
 		for job := int(taken.Add(1)); job <= jobs; job = int(taken.Add(1)) {
@@ -75,7 +88,7 @@ func onEveryCore(jobs int, do func(job int)) {
 		}
 	}
 	var others sync.WaitGroup
-	for range min(runtime.GOMAXPROCS(0), jobs) - 1 {
+	for range min(goroutines, jobs) - 1 {
 		others.Go(work)
 	}
 	work()
@@ -109,7 +122,7 @@ func (r *Replica) sealsOf(block *Block) []seal.Seal {
 	return r.collector.Rehearse(block.shares, block.brought()...)
 }
 
-func (r *Replica) lookUp(batches []record.Verified) map[record.QuestionID]store.Location {
+func (r *Replica) lookUp(batches []record.Verified) map[record.QuestionID]ids.Value {
 	var asked []record.QuestionID
 	for _, batch := range batches {
 		for i := 0; i < len(batch.Requests) && len(asked) < maxAhead; i++ {
@@ -122,11 +135,18 @@ func (r *Replica) lookUp(batches []record.Verified) map[record.QuestionID]store.
 			}
 		}
 	}
-	archived, _ := r.store.LocateAll(asked) // if the disk has failed, the hall will find out
+	values, err := r.store.Locate(asked...)
+	if err != nil {
+		return nil // The hall will find out.
+	}
+	archived := make(map[record.QuestionID]ids.Value, len(asked))
+	for i, id := range asked {
+		archived[id] = values[i]
+	}
 	latest := r.latest.Load()
-	for _, q := range latest.ended { // The store may not have these yet.
+	for i, q := range latest.ended { // The store may not have these yet.
 		if _, isAsked := archived[q.ID]; isAsked {
-			archived[q.ID] = store.Location{Height: latest.height, Request: q.Request}
+			archived[q.ID] = latest.indexed(i)
 		}
 	}
 	return archived

@@ -42,6 +42,31 @@ func TestProposalsThatLoseLeaveNoTrace(t *testing.T) {
 	}
 }
 
+func TestABlockKeepsItsVotesUntilAllHaveReleasedIt(t *testing.T) {
+	s := begin(t)
+	voting := func(hearing record.HearingID) order.Block {
+		return s.next(s.entry(1, record.Records{Reveals: []record.Reveal{{Hearing: hearing}}}))
+	}
+	s.Inspect(voting(1)).Release() // Its room now has memory.
+	raw := voting(2)
+	proposed := s.Preview(raw)
+	s.Inspect(raw).Release()
+	s.Inspect(voting(3)).Release()
+	reveals := proposed.Batches[0].Reveals
+	if len(reveals) != 1 || reveals[0].Hearing != 2 {
+		t.Fatalf("the proposal has %v", reveals)
+	}
+	proposed.Release()
+	if left := proposed.Batches[0].Reveals; left != nil {
+		t.Errorf("it still has %v", left)
+	}
+	s.Inspect(voting(4))
+	s.Inspect(voting(4))
+	if reveals[0].Hearing != 4 {
+		t.Error("no later block got its memory")
+	}
+}
+
 func TestAReplayBlamesAFalseShareAgain(t *testing.T) {
 	s := begin(t)
 	s.block(s.carry(s.ask("first")))

@@ -5,11 +5,11 @@
 // of one log agree to the byte, whenever and however often either restarted.
 // It neither speaks nor knows the time.
 //
-//	before a block  inspect.go rehearse.go responses.go replay.go
+//	before a block  inspect.go rehearse.go responses.go replay.go spare.go
 //	deciding it     replica.go lobby.go statements.go epoch.go jam.go closed.go
 //	keeping it      keep.go checkpoint.go
 //	readers         archive.go wait.go early.go
-//	checking it     scrub.go fork.go
+//	checking it     scrub.go scrub_heights.go examine.go fork.go
 package replica
 
 import (
@@ -32,6 +32,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/register"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
 )
 
 // recentTrees is how many heights can be proved without rebuilding their trees.
@@ -54,6 +55,7 @@ type Replica struct {
 	waiters    *waiters
 	early      early
 	register   *register.Register
+	statements spares[statements]
 
 	ended, logBytes atomic.Uint64 // since the genesis
 	saving          atomic.Bool   // a checkpoint
@@ -64,17 +66,19 @@ type Replica struct {
 	hall   *hall.Hall
 	epoch  atomic.Pointer[Epoch]
 
-	collector *seal.Collector
-	link      record.Link   // the last height that needed a seal
-	noticed   record.Digest // the chain of the notices since then
-	ids       store.IDSum   // of all results that have been kept
-	lobby     lobby
-	applying  *Block
-	due       bool                            // a checkpoint is to be taken before the next block
-	last      struct{ logBytes, size uint64 } // of the latest checkpoint taken,
-	lastTaken certificate.Clock               // and when that was
-	taken     *draft                          // until its statement is a leaf
-	stated    *draft                          // from then until it is sealed
+	collector   *seal.Collector
+	link        record.Link       // the last height that needed a seal
+	noticed     record.Digest     // the chain of the notices since then
+	ids         ids.Sum           // of all results that have been kept
+	lastOf      map[string]uint64 // the seq of each owner's last result
+	lobby       lobby
+	applying    *Block
+	endedBefore uint64                          // the seq of the last result before the block whose root is being worked out
+	due         bool                            // a checkpoint is to be taken before the next block
+	last        struct{ logBytes, size uint64 } // of the latest checkpoint taken,
+	lastTaken   certificate.Clock               // and when that was
+	taken       *draft                          // until its statement is a leaf
+	stated      *draft                          // from then until it is sealed
 }
 
 // A Listener hears what a validator must act on as soon as it is known, which is
@@ -105,7 +109,8 @@ type Applied struct {
 // Open returns the replica as of the store's checkpoint. It reports the duties of self.
 // The store must just have been opened, since the replica takes over its shelf.
 func Open(network record.Network, genesis *home.Genesis, self record.Validator, s *store.Store) (*Replica, error) {
-	r := &Replica{Inspector: NewInspector(network, genesis), Listener: deaf{}, genesis: genesis, store: s, waiters: newWaiters()}
+	r := &Replica{Inspector: NewInspector(network, genesis), Listener: deaf{}, genesis: genesis, store: s, waiters: newWaiters(), lastOf: map[string]uint64{}}
+	r.statements = make(spares[statements], blocksUnderWay)
 	r.register = register.New(register.Depth, r.archived)
 	r.epoch.Store(r.ahead.Load())
 	r.latest.Store(nothingPending(0))
@@ -152,7 +157,7 @@ func (r *Replica) Apply(block *Block) (Applied, error) {
 func (r *Replica) Decide(block *Block) (*Decision, error) {
 	r.Rest()
 	r.Rehearse(block)
-	d := newDecision(block)
+	d := r.newDecision(block)
 	var err error
 	if block.Epoch != r.Epoch() {
 		if d.Block.Change, err = r.begin(block.Epoch); err != nil {
@@ -160,7 +165,7 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 		}
 		r.lobby.dismiss(d.Block.Change.NewKeys)
 	}
-	if err := r.collect(block, &d.Block, d.leaves.block); err != nil {
+	if err := r.collect(block, &d.Block, &d.leaves.block); err != nil {
 		return nil, err
 	}
 	passage := r.passageOf(block)
@@ -182,7 +187,8 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 	r.applying = nil
 	block.Votes.Release()
 	block.Votes, d.Block.Votes = nil, nil
-	earlier := r.latest.Swap(&pending{block.Height, d.Effects.Ended, d.kept, d.ids})
+	d.endings = &pending{height: block.Height, ended: d.Effects.Ended, kept: d.kept, ids: d.ids}
+	earlier := r.latest.Swap(d.endings)
 	r.mu.Unlock()
 
 	heard := r.Listener.Decided(block, d.Applied)
@@ -207,10 +213,11 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 func (r *Replica) root(block *Block, d *Decision) error {
 	needsSeal := d.draft != nil || d.Effects.NeedsSeal || register.NeedsSeal(d.Block.Batches, &d.Effects)
 	page := make(chan *register.Page, 1)
+	r.endedBefore = r.ended.Load()
 	if needsSeal {
 		go func() { page <- r.register.Turn(r.hall, d.Block.Batches, &d.Effects) }()
 	}
-	written := d.leaves.block
+	written := &d.leaves.block
 	written.Spotless = !block.blemished.Load() && len(d.Block.BadShares) == 0
 	r.logBytes.Add(uint64(block.Bytes))
 	written.Notices = store.Notices{Ended: r.ended.Load(), Height: block.Height, List: view.AppendNotices(written.Notices.List, r.hall, d.Effects)}

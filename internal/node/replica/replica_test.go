@@ -306,7 +306,7 @@ func TestAReplicaRecoversFromAnyBlock(t *testing.T) {
 	want, err := s.History(0, 100, true)
 	s.must(err)
 
-	recalled := 0
+	recalled, state := 0, s.digest() // once, since it counts the shelf's rows that have changed since the last
 	for i, disk := range disks {
 		// A node trusts its store only for blocks that are well behind the head of the log.
 		for _, late := range []int{0, i - 1, len(s.log)} {
@@ -326,7 +326,7 @@ func TestAReplicaRecoversFromAnyBlock(t *testing.T) {
 					t.Fatalf("crash %d: height %d has another root", i, raw.Height)
 				}
 			}
-			if got, _ := r.History(0, 100, true); !reflect.DeepEqual(got, want) || r.digest() != s.digest() {
+			if got, _ := r.History(0, 100, true); !reflect.DeepEqual(got, want) || r.digest() != state {
 				t.Fatalf("crash %d: the history or the state differs", i)
 			}
 		}

@@ -59,11 +59,11 @@ type fragileNode struct {
 // memoryArchive serves a hall that has no disk.
 type memoryArchive map[record.QuestionID]*certificate.Question
 
-func (a memoryArchive) Ended(id record.QuestionID) (record.Digest, uint64, bool) {
+func (a memoryArchive) Ended(id record.QuestionID, request record.Digest) (same, ok bool) {
 	if q := a[id]; q != nil {
-		return q.Request, q.Ended.Height, true
+		return q.Request == request, true
 	}
-	return record.Digest{}, 0, false
+	return false, false
 }
 
 // Random logs with long windows, appeals, parked questions, quarantines, watches, sweeps, and policies that expire and are renewed.
@@ -136,7 +136,7 @@ func followAndRestart(t *testing.T, seed uint64) {
 			send(record.Ask, policy(), `{"incident":%q}`, incident())
 		case x < 52:
 			var ids []string
-			for _, q := range slices.AppendSeq(slices.Collect(plain.InMemory), plain.Shelved(plain.Now().Height, record.QuestionID{})) {
+			for _, q := range slices.AppendSeq(slices.Collect(plain.InMemory), plain.AllShelved()) {
 				if q.Status == certificate.Accepted {
 					ids = append(ids, q.ID.String())
 				}
@@ -265,6 +265,7 @@ func followAndRestart(t *testing.T, seed uint64) {
 			len(effects.Duties) != len(want.Duties) || len(effects.Notices) != len(want.Notices) || plain.Census() != s.hall.Census() {
 			t.Fatalf("at height %d, a hall whose shelf is in memory went another way", height)
 		}
+		checkSums(t, s.hall)
 		c := plain.Census()
 		most = kernel.Census{Disputed: max(most.Disputed, c.Disputed), Checks: max(most.Checks, c.Checks), Shelved: max(most.Shelved, c.Shelved), Parked: max(most.Parked, c.Parked)}
 
@@ -280,7 +281,7 @@ func followAndRestart(t *testing.T, seed uint64) {
 		for i, n := range nodes {
 			follow(n, false)
 			if r.IntN(4) == 0 { // Readers leave hints on the shelf that other nodes lack.
-				for range n.hall.Shelved(uint64(r.IntN(height+1)), record.QuestionID{}) {
+				for range n.hall.AllShelved() {
 				}
 				for range n.hall.Books().Watches("app", "") {
 				}

@@ -7,13 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/seal"
-	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
 )
 
 // Checksums keep a damaged byte from being read, but cannot tell that whole files
@@ -41,7 +38,7 @@ func (r *Replica) checkCheckpoint(saved io.Reader) (Label, error) {
 	if err != nil || record.Digest(sum.Sum(nil)) != label.Sum || !bytes.Equal(label.Proof.Statement, record.Encode(label.Statement())) {
 		return label, r.store.Fail(durable.Corruptf("its checkpoint is not one that was sealed"))
 	}
-	return label, r.checkHeight(label.Proof.Height)
+	return label, unlessElsewhere(r.checkHeight(label.Proof.Height, thoroughly))
 }
 
 // checkShelf makes sure that the shelf is that of a checkpoint, as far as can be told without reading its rows.
@@ -69,18 +66,22 @@ func (r *Replica) scrubState(ctx context.Context, rest func(context.Context) err
 	return rows.Check(label.Shelf, func() error { return rest(ctx) })
 }
 
-// scrubIDs holds the index of ids to the sum that the checkpoint begins with.
-func (r *Replica) scrubIDs(ctx context.Context, rest func(context.Context) error) error {
+// savedIDs returns the sum that the saved checkpoint begins with. It is empty if there is none.
+func (r *Replica) savedIDs() (sealed ids.Sum, _ error) {
 	saved, rows, err := r.store.OpenState()
 	if saved == nil {
-		return err
+		return sealed, err
 	}
-	var sealed store.IDSum
 	_, labelErr := ReadLabel(saved)
-	start, err := io.ReadAll(io.LimitReader(saved, 2*int64(len(sealed.Sum))))
-	_, decodeErr := record.DecodeFirst(start, &sealed)
-	if err := errors.Join(labelErr, err, decodeErr, saved.Close(), rows.Close()); err != nil {
-		return r.store.Fail(err)
+	sealed, err = ReadIDSum(saved)
+	return sealed, r.store.Fail(errors.Join(labelErr, err, saved.Close(), rows.Close()))
+}
+
+// scrubIDs holds the index of ids to the checkpoint's sum.
+func (r *Replica) scrubIDs(ctx context.Context, rest func(context.Context) error) error {
+	sealed, err := r.savedIDs()
+	if err != nil || sealed.Count == 0 {
+		return err
 	}
 	found, err := r.store.SumIDs(sealed.Through, func() error { return rest(ctx) })
 	if err == nil && found != sealed {
@@ -89,133 +90,26 @@ func (r *Replica) scrubIDs(ctx context.Context, rest func(context.Context) error
 	return err
 }
 
-// Scrub checks the checkpoint, its shelf, the index of ids and every sealed height once. It begins at a random
-// one, so that a node that is often restarted still gets to them all. It calls
-// rest between heights, and stops at its error.
+// Scrub checks the checkpoint, its shelf, the index of ids and every sealed height on the disk once.
+// It calls rest between heights, and stops at its error.
 func (r *Replica) Scrub(ctx context.Context, rest func(context.Context) error) error {
+	return r.scrub(ctx, thoroughly, rest)
+}
+
+// Skim is a [Replica.Scrub] that is cheap enough to keep up with the peak. It still reads every byte, and holds it to a checksum.
+func (r *Replica) Skim(ctx context.Context, rest func(context.Context) error) error {
+	return r.scrub(ctx, bySample(), rest)
+}
+
+func (r *Replica) scrub(ctx context.Context, isThorough effort, rest func(context.Context) error) error {
 	if err := r.scrubState(ctx, rest); err != nil {
 		return err
 	}
 	if err := r.scrubIDs(ctx, rest); err != nil {
 		return err
 	}
-	if err := r.scrubHeights(ctx, rest); err != nil {
+	if err := r.scrubHeights(ctx, isThorough, rest); err != nil {
 		return err
 	}
 	return r.store.ReadAll(func() error { return rest(ctx) }) // for the events, and whatever else no height has led to
-}
-
-func (r *Replica) scrubHeights(ctx context.Context, rest func(context.Context) error) error {
-	last, err := r.store.LastSealed()
-	if err != nil || last == 0 {
-		return err
-	}
-	middle := rand.N(last)
-	if err := r.scrub(ctx, middle, last, rest); err != nil {
-		return err
-	}
-	return r.scrub(ctx, 0, middle, rest)
-}
-
-func (r *Replica) scrub(ctx context.Context, after, through uint64, rest func(context.Context) error) error {
-	for {
-		height, err := r.store.NextSealed(after + 1)
-		if err != nil || height == 0 || height > through {
-			return err
-		}
-		if err := r.checkHeight(height); err != nil {
-			return err
-		}
-		if err := rest(ctx); err != nil {
-			return err
-		}
-		after = height
-	}
-}
-
-// checkHeight holds a sealed height, with its results and their indexes, to its seal.
-func (r *Replica) checkHeight(height uint64) error {
-	before, ended, err := r.sealedBefore(height)
-	if err != nil {
-		return err
-	}
-	level, err := r.sealedLevel(height)
-	if err != nil {
-		return err
-	}
-	signature, err := r.store.Seal(height)
-	if err != nil {
-		return err
-	}
-	link, total := record.Encode(record.Statement{Link: &before}), record.Encode(level.Summary())
-	if len(signature) != len(seal.Signature{}) || len(level.Leaves) < 2 || level.Leaves[1] != seal.Leaf(total) {
-		return r.store.Fail(durable.Corruptf("height %d lacks its seal or its count of results", height))
-	}
-	if _, err := r.verifier.Verify(seal.NewTree(level.Leaves).Prove(height, seal.Signature(signature), 0, link)); err != nil {
-		return r.store.Fail(durable.Corruptf("height %d is not what was sealed after height %d", height, before.Height))
-	}
-	for ended < level.Total.Ended {
-		next, err := r.store.ResultAfter(ended)
-		if err != nil {
-			return err
-		}
-		if err := r.checkResult(level, ended, next); err != nil {
-			return err
-		}
-		ended = next.Location.Seq
-	}
-	return nil
-}
-
-// sealedLevel is for a height that the store itself says was sealed. Only then is a missing level damage.
-func (r *Replica) sealedLevel(height uint64) (store.Level, error) {
-	level, err := r.store.Level(height)
-	if errors.Is(err, store.ErrNoLevel) {
-		err = r.store.Fail(durable.Corruptf("height %d was sealed, and its leaves are missing", height))
-	}
-	return level, err
-}
-
-// sealedBefore returns the link that a height should have, and the results up to there.
-func (r *Replica) sealedBefore(height uint64) (link record.Link, ended uint64, err error) {
-	link.Height, err = r.store.SealedBefore(height)
-	if err != nil || link.Height == 0 {
-		return link, 0, err
-	}
-	level, err := r.sealedLevel(link.Height)
-	if err != nil {
-		return link, 0, err
-	}
-	link.Root = seal.NewTree(level.Leaves).Root()
-	return link, level.Total.Ended, nil
-}
-
-func (r *Replica) checkResult(level store.Level, before uint64, stored store.Result) error {
-	seq := stored.Location.Seq
-	var sealed record.Statement
-	if stored.Leaf != slices.Index(level.Leaves, seal.Leaf(stored.Statement)) || record.Decode(stored.Statement, &sealed) != nil || sealed.Seq != seq {
-		return r.store.Fail(durable.Corruptf("result %d is not the one that was sealed", seq))
-	}
-	if seq-sealed.Skipped != before+1 {
-		return r.store.Fail(durable.Corruptf("the result after %d is missing", before))
-	}
-	result := sealed.Result
-	want := store.Location{Seq: seq, Height: level.Height, Request: result.Request}
-	byID, _, idErr := r.store.Find(result.Question)
-	var byContract store.Location
-	contractErr := r.store.OnContract(result.Contract, result.Rank(seq)-1, func(next store.Result) bool {
-		byContract = next.Location
-		return false
-	})
-	byOwner := r.previous(result.Owner, seq+1)
-	votes, err := r.store.Record(stored)
-	switch {
-	case errors.Join(idErr, contractErr, err, r.store.Err()) != nil:
-		return r.store.Err()
-	case byID.Location != want || byContract != want || byOwner != seq:
-		return r.store.Fail(durable.Corruptf("result %d is missing from an index", seq))
-	case votes != nil && !result.Covers(votes):
-		return r.store.Fail(durable.Corruptf("the vote record of result %d is not the one that was sealed", seq))
-	}
-	return nil
 }

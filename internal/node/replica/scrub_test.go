@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
 )
 
 func tireless(context.Context) error { return nil }
@@ -145,7 +147,7 @@ func TestAScrubHoldsEveryResultToItsSeal(t *testing.T) {
 func TestAScrubHoldsTheIndexOfIDsToTheCheckpoint(t *testing.T) {
 	s := settled(t)
 	s.must(s.scrubIDs(t.Context(), tireless))
-	s.ids.Add(record.QuestionFor("app", "one that the index lacks"), 1)
+	s.ids.Add(record.QuestionFor("app", "one that the index lacks"), ids.NewValue(1, record.Digest{}, record.Digest{}))
 	for range 2 { // The first may have been taken already.
 		for s.block(s.shares()...).Checkpoint == nil {
 		}
@@ -212,5 +214,45 @@ func TestAStoreWhoseShelfIsOfAnotherHeightIsNotWhole(t *testing.T) {
 	s.harm(s.disk, "store/checkpoint.s2", func([]byte) []byte { return earlier })
 	if err := CheckStore(t.Context(), h, s.store); !isDamage(err) || !strings.Contains(err.Error(), "of height") {
 		t.Errorf("the check gives %v", err)
+	}
+}
+
+func TestACheckOfChangesReadsThoseAndNoOthers(t *testing.T) {
+	s := settled(t)
+	h := &home.Home{Network: s.network, Genesis: s.genesis}
+	files := func() (all store.Changes) {
+		s.must(s.store.Backup(fmt.Sprint("backup-", rand.Uint64()))) // which closes the segments
+		for _, dir := range []string{"segments", "results", "ids"} {
+			names, _ := s.disk.List("store/" + dir)
+			for _, name := range slices.DeleteFunc(names, func(name string) bool { return !home.IsWrittenOnce(name) }) {
+				all = append(all, dir+"/"+name)
+			}
+		}
+		return all
+	}
+	earlier := files()
+	s.must(CheckChanges(t.Context(), h, s.store, earlier))
+	result, err := s.store.Result(2)
+	s.must(err)
+	result.Record = []byte("other")
+	s.must(s.store.Write(store.Block{Results: []store.Result{result}}))
+	changes := slices.DeleteFunc(files(), func(name string) bool { return slices.Contains(earlier, name) })
+	s.must(CheckChanges(t.Context(), h, s.store, nil))
+	if err := CheckChanges(t.Context(), h, s.store, changes); !isDamage(err) {
+		t.Errorf("a new file has a false vote record, and the check gives %v", err)
+	}
+}
+
+// A skim opens only some results, but holds every one to its leaf.
+func TestTheLeastEffortFindsAFalseResult(t *testing.T) {
+	s := settled(t)
+	never := func() bool { return false }
+	s.must(s.scrub(t.Context(), never, tireless))
+	result, err := s.store.Result(2)
+	s.must(err)
+	result.Statement[len(result.Statement)/2]++
+	s.must(s.store.Write(store.Block{Results: []store.Result{result}}))
+	if err := s.scrub(t.Context(), never, tireless); !isDamage(err) {
+		t.Errorf("the scrub gives %v", err)
 	}
 }

@@ -199,7 +199,7 @@ func TestReadersSeeEveryShelvedQuestionWhileCheckpointsAreSaved(t *testing.T) {
 					for range h.InMemory {
 						found++
 					}
-					for range h.Shelved(h.Now().Height, record.QuestionID{}) {
+					for range h.AllShelved() {
 						found++
 					}
 					if found != h.Open() || h.Question(record.QuestionFor("app", "3")) == nil {

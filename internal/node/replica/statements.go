@@ -3,7 +3,6 @@ package replica
 import (
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
@@ -19,24 +18,21 @@ import (
 
 // statements gathers what one height's seal will vouch for.
 type statements struct {
-	block    *store.Block
+	block    store.Block
 	next     record.Statement // is encoded from here, so that none needs memory of its own
 	encoded  record.Arena
 	endings  []ending
 	encoders []*encoder // one for each core
 }
 
-// A block's encodings take megabytes, and nothing refers to them once the store has had them. Its leaves outlast that.
-var spareStatements = sync.Pool{New: func() any { return &statements{block: new(store.Block)} }}
-
-func (s *statements) release() {
-	*s.block = store.Block{Results: emptied(s.block.Results), Notices: store.Notices{List: emptied(s.block.Notices.List)}}
+// reset is for when the store has had the block. Nothing then refers to its encodings, which take megabytes, but its leaves outlast that.
+func (s *statements) reset() {
+	s.block = store.Block{Results: emptied(s.block.Results), Notices: store.Notices{List: emptied(s.block.Notices.List)}}
 	s.encoded, s.endings = s.encoded[:0], emptied(s.endings)
 	for _, e := range s.encoders {
 		e.records.Reset()
 		e.encoded = e.encoded[:0]
 	}
-	spareStatements.Put(s)
 }
 
 func emptied[T any](list []T) []T { return slices.Delete(list, 0, len(list)) }
@@ -57,10 +53,15 @@ func (r *Replica) state(leaves *statements, applied Applied, d *draft, block *Bl
 	level.Notices, r.noticed = r.noticed, record.Digest{}
 	leaves.add(level.Summary())
 	receipts = leaves.addReceipts(applied.Effects.Replies)
-	if from := len(level.Leaves); len(stored) >= from+len(ended) {
-		level.Leaves, ended = append(level.Leaves, stored[from:from+len(ended)]...), nil
+	from := len(level.Leaves)
+	leaves.endings = r.number(leaves.endings, ended, level.Total.Ended, skipped)
+	if len(stored) >= from+len(ended) {
+		level.Leaves = append(level.Leaves, stored[from:from+len(ended)]...)
+	} else {
+		leaves.addResults(r.hall, leaves.endings)
 	}
-	leaves.addResults(r.hall, r.number(leaves.endings, ended, level.Total.Ended, skipped))
+	latest := r.latest.Load()
+	latest.leaves, latest.last = level.Leaves[from:], level.Total.Ended
 	if d != nil {
 		d.height = level.Height
 		d.leaf, _ = leaves.add(d.Statement())
@@ -72,19 +73,9 @@ func (r *Replica) state(leaves *statements, applied Applied, d *draft, block *Bl
 func (r *Replica) completePeriods(replies []accounts.Reply) {
 	for i := range replies {
 		if p := replies[i].Period; p != nil {
-			p.Last = r.previous(p.Owner, r.ended.Load()+1)
+			p.Last = r.lastOf[p.Owner]
 		}
 	}
-}
-
-// previous returns the seq of an owner's last result before the given one, or 0.
-// The caller must then look at the store's Err.
-func (r *Replica) previous(owner string, seq uint64) (previous uint64) {
-	_ = r.store.OfOwner(owner, seq, func(found uint64) bool {
-		previous = found
-		return false
-	})
-	return previous
 }
 
 func (s *statements) add(statement record.Statement) (leaf int, encoded []byte) {
@@ -114,14 +105,10 @@ type ending struct {
 
 // number appends an ending for each of a block's questions, given the seq of the last.
 func (r *Replica) number(endings []ending, ended []*certificate.Question, last, skipped uint64) []ending {
-	latest := map[string]uint64{} // by owner
 	for i, q := range ended {
 		seq := last - uint64(len(ended)-1-i)
-		if latest[q.Owner] == 0 {
-			latest[q.Owner] = r.previous(q.Owner, seq)
-		}
-		endings = append(endings, ending{q, seq, skipped, latest[q.Owner]})
-		latest[q.Owner], skipped = seq, 0
+		endings = append(endings, ending{q, seq, skipped, r.lastOf[q.Owner]})
+		r.lastOf[q.Owner], skipped = seq, 0
 	}
 	return endings
 }
@@ -156,7 +143,7 @@ func (s *statements) addResults(h *hall.Hall, endings []ending) {
 			}
 			i := int(share[n].seq - endings[0].seq)
 			s.block.Results[i] = own.encode(h, share[n], level.Height, firstLeaf+i)
-			level.Leaves[firstLeaf+i] = seal.Leaf(s.block.Results[i].Statement)
+			level.Leaves[firstLeaf+i] = s.block.Results[i].Digest
 		})
 		return nil
 	})
@@ -193,6 +180,6 @@ func (own *encoder) encode(h *hall.Hall, e ending, height uint64, leaf int) stor
 		own.statement.Quotes = view.Quotes(e.question, h.Case(e.question))
 	}
 	stored := store.NewResult(&own.result, e.seq, height, leaf, own.encoded.Encode(&own.statement))
-	stored.Record, stored.Parts = head, parts
+	stored.Record, stored.Parts, stored.Digest = head, parts, seal.Leaf(stored.Statement)
 	return stored
 }

@@ -66,6 +66,8 @@ type Asker struct {
 	Began time.Time
 	// Recovered returns the height up to which a recovery may have left the history on one disk.
 	Recovered func() uint64
+	// GivenUp, if set, reports whether a recovery has given up a sealed height.
+	GivenUp func(height uint64, total record.Total) bool
 	// AtWork, if set, hears of each donor that says so. See [Donor.AtWork].
 	AtWork func()
 
@@ -75,14 +77,14 @@ type Asker struct {
 	empty    map[int]bool   // the donors that had no history to give, when last asked
 	given    int            // heights and results so far
 	givenBy  map[int]int    // and by the end of each donor's last turn
+	fills    int            // turns at filling the hole
 	without  int            // the donors that had no more to give, at the last mending
 }
 
 // Fetch returns a snapshot at or above the height that least reports, or nil as
 // soon as least reports 0. It fails only if ctx ends or the store fails.
 func (a *Asker) Fetch(ctx context.Context, least func() uint64) (*Snapshot, error) {
-	a.slow, a.recorded, a.empty, a.haste = map[int]bool{}, map[int]uint64{}, map[int]bool{}, firstHaste
-	a.givenBy = map[int]int{}
+	a.begin()
 	had, err := a.Store.LastSealed()
 	if err != nil {
 		return nil, err
@@ -107,6 +109,11 @@ func (a *Asker) Fetch(ctx context.Context, least func() uint64) (*Snapshot, erro
 	return nil, nil
 }
 
+func (a *Asker) begin() {
+	a.slow, a.recorded, a.empty, a.haste = map[int]bool{}, map[int]uint64{}, map[int]bool{}, firstHaste
+	a.givenBy = map[int]int{}
+}
+
 // A transfer is one donor's turn.
 type transfer struct {
 	*Asker
@@ -117,18 +124,27 @@ type transfer struct {
 	last  record.Link // the highest sealed height in the store
 	ended uint64      // results up to there
 
-	helped               bool // by others, since this donor's last turn
-	pastHistory, atShelf bool
+	helped             bool // by others, since this donor's last turn
+	pastHistory, paced bool
+	early              *Snapshot // that came with a leap, and lacks its shelf
 }
 
 func (a *Asker) takeTurn(ctx context.Context, donor int, least uint64) (*Snapshot, error) {
+	last, err := a.Store.LastSealed()
+	if err != nil {
+		return nil, err
+	}
+	return a.turnOf(ctx, donor, want{After: last, Least: least})
+}
+
+func (a *Asker) turnOf(ctx context.Context, donor int, w want) (*Snapshot, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	t := &transfer{Asker: a, donor: donor, alarm: time.AfterFunc(a.Turn, func() { cancel(errTurnEnd) })}
 	defer t.alarm.Stop()
 	t.helped = a.given-a.givenBy[donor] > a.Trickle
-	last, err := a.Store.LastSealed()
-	if err = cmp.Or(err, t.resumeAfter(last)); err != nil {
+	err := t.resumeAfter(w.After)
+	if err != nil {
 		return nil, err
 	}
 	if t.link, err = a.Call(ctx, donor); err != nil {
@@ -136,7 +152,7 @@ func (a *Asker) takeTurn(ctx context.Context, donor int, least uint64) (*Snapsho
 	}
 	defer t.link.Close()
 	delete(a.empty, donor)
-	t.want = want{After: t.last.Height, Least: least, Since: a.since(cmp.Or(a.Began, time.Now()))}
+	t.want, t.want.Since = w, a.since(cmp.Or(a.Began, time.Now()))
 	snapshot, err := t.run()
 	if err != nil && context.Cause(ctx) == errTurnEnd {
 		a.noteSlow(t)
@@ -166,7 +182,7 @@ func (a *Asker) noteSlow(t *transfer) {
 	if t.last.Height == t.want.After || t.pastHistory {
 		a.slow[t.donor] = true
 	}
-	if t.atShelf {
+	if t.paced {
 		a.haste /= 2
 	}
 	if len(a.slow) > a.Liars {
@@ -179,7 +195,7 @@ func (t *transfer) run() (*Snapshot, error) {
 	if err := t.link.Write(record.Encode(t.want)); err != nil {
 		return nil, err
 	}
-	for {
+	for t.want.Through == 0 || t.last.Height < t.want.Through {
 		var h heading
 		switch err := t.read(maxHeadingBytes, &h); {
 		case err != nil:
@@ -192,8 +208,15 @@ func (t *transfer) run() (*Snapshot, error) {
 		case h.None:
 			t.empty[t.donor] = true
 			return nil, errNothingNewer
+		case h.Label != nil && (t.want.Through > 0 || h.Level != nil && t.early != nil):
+			return nil, fmt.Errorf("%w: a checkpoint that was not asked for", errLie)
+		case h.Label != nil && h.Level != nil:
+			if err := t.readLeap(*h.Label, h.Level); err != nil {
+				return nil, err
+			}
+			continue
 		case h.Label != nil:
-			return t.readCheckpoint(*h.Label)
+			return t.readState(*h.Label)
 		case h.Level == nil:
 			return nil, fmt.Errorf("%w: an empty heading", errLie)
 		}
@@ -201,6 +224,7 @@ func (t *transfer) run() (*Snapshot, error) {
 			return nil, fmt.Errorf("height %d: %w", h.Level.Height, err)
 		}
 	}
+	return nil, nil
 }
 
 func (t *transfer) read(limit int, v any) error {
@@ -211,6 +235,27 @@ func (t *transfer) read(limit int, v any) error {
 	return record.Decode(frame, v)
 }
 
+// readState follows the history. It takes the checkpoint, unless a leap has brought that, and then its shelf.
+func (t *transfer) readState(label replica.Label) (snapshot *Snapshot, err error) {
+	snapshot = t.early
+	if snapshot != nil {
+		label = snapshot.Checkpoint.Label
+	}
+	if label.Proof.Height > t.last.Height {
+		return nil, fmt.Errorf("%w: its history stops short of its checkpoint", errLie)
+	}
+	if snapshot == nil {
+		snapshot, err = t.readCheckpoint(label)
+	}
+	if err == nil {
+		err = t.readShelf(label)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return snapshot, nil
+}
+
 func (t *transfer) readCheckpoint(label replica.Label) (*Snapshot, error) {
 	_, err := t.Verifier.Verify(label.Proof)
 	switch {
@@ -218,8 +263,6 @@ func (t *transfer) readCheckpoint(label replica.Label) (*Snapshot, error) {
 		return nil, fmt.Errorf("%w: its checkpoint was not sealed", errLie)
 	case label.Height < t.want.Least:
 		return nil, fmt.Errorf("%w: its checkpoint is too old", errLie)
-	case label.Proof.Height > t.last.Height:
-		return nil, fmt.Errorf("%w: its history stops short of its checkpoint", errLie)
 	}
 	t.pastHistory = true
 	t.alarm.Reset(t.Turn * time.Duration(1+label.Size/bytesPerTurn))
@@ -242,34 +285,41 @@ func (t *transfer) readCheckpoint(label replica.Label) (*Snapshot, error) {
 	if sha256.Sum256(content) != label.Sum {
 		return nil, fmt.Errorf("%w: its checkpoint is not the one that was sealed", errLie)
 	}
-	if err := t.readShelf(label); err != nil {
-		return nil, err
-	}
 	return &Snapshot{Checkpoint: &replica.Checkpoint{Label: label, Content: [][]byte{content}}, Anchor: anchor}, nil
 }
 
-// readShelf leaves the checkpoint's shelf beside the store's own. The donor must
-// keep up its pace all the way, so one that stalls does not get the whole time.
+// readShelf leaves the checkpoint's shelf beside the store's own.
 func (t *transfer) readShelf(label replica.Label) error {
-	t.atShelf = true
 	arrival, err := t.Store.Shelf.Receive(label.Height, label.Shelf)
 	if err != nil {
 		return err
 	}
-	for renewed := uint64(math.MaxUint64); err == nil && arrival.Left() > 0; {
-		if renewed-arrival.Left() >= max(t.haste, 1)*bytesPerTurn {
-			renewed = arrival.Left()
+	err = cmp.Or(t.readPaced(arrival), arrival.Close())
+	if errors.Is(err, shelf.ErrNotSealed) {
+		return fmt.Errorf("%w: %w", errLie, err)
+	}
+	return err
+}
+
+// An arrival is a shelf or an index of ids, which may be large, and in which a lie shows only at the end.
+type arrival interface {
+	Left() uint64
+	Take(piece []byte) error
+}
+
+// readPaced has the donor keep up its pace all the way, so one that stalls does not get the whole time.
+func (t *transfer) readPaced(to arrival) (err error) {
+	t.pastHistory, t.paced = true, true
+	for renewed := uint64(math.MaxUint64); err == nil && to.Left() > 0; {
+		if renewed-to.Left() >= max(t.haste, 1)*bytesPerTurn {
+			renewed = to.Left()
 			t.alarm.Reset(t.Turn)
 		}
 		var piece []byte
-		piece, err = t.link.Read(int(min(maxResultBytes, arrival.Left())), 0)
+		piece, err = t.link.Read(int(min(maxResultBytes, to.Left())), 0)
 		if err == nil {
-			err = arrival.Take(piece)
+			err = to.Take(piece)
 		}
-	}
-	err = cmp.Or(err, arrival.Close())
-	if errors.Is(err, shelf.ErrNotSealed) {
-		return fmt.Errorf("%w: %w", errLie, err)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -21,15 +22,18 @@ const (
 	bytesPerSecond = 32 << 20
 	frameCost      = 512 // bytes, for finding and sending one
 	wantPatience   = 5 * time.Second
-	longestGift    = time.Hour // since it keeps a replaced checkpoint on the disk
+	// A gift keeps a replaced checkpoint on the disk, so its time is bounded. A large state gets longer, at a megabyte a second.
+	longestGift, giftAByte = time.Hour, time.Microsecond
 )
 
-var errNothingNewer = errors.New("the donor has no checkpoint as new as that")
+var errNothingNewer = errors.New("the donor has no checkpoint as new as that, or lacks some history")
 
 // A Donor serves snapshots from a node's store. It is safe for concurrent use.
 type Donor struct {
 	// AtWork, if set, reports whether this node has the state, and would take requests if the log moved. Askers are told.
 	AtWork func() bool
+	// LeastSaving is how much time a leap must save an asker.
+	LeastSaving time.Duration
 
 	store     *store.Store
 	anchor    func(height uint64) ([]byte, error)
@@ -38,7 +42,7 @@ type Donor struct {
 
 // NewDonor returns a donor that gets the log's anchors from anchor.
 func NewDonor(s *store.Store, anchor func(height uint64) ([]byte, error)) *Donor {
-	return &Donor{store: s, anchor: anchor, allowance: mesh.NewAllowance(bytesPerSecond)}
+	return &Donor{LeastSaving: 2 * time.Second, store: s.ForClients(), anchor: anchor, allowance: mesh.NewAllowance(bytesPerSecond)}
 }
 
 // A gift is one snapshot on its way.
@@ -52,8 +56,10 @@ type gift struct {
 
 // Serve answers one asker. Its error says why that asker went without.
 func (d *Donor) Serve(ctx context.Context, asker int, link Link) error {
-	ctx, cancel := context.WithTimeout(ctx, longestGift)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	alarm := time.AfterFunc(longestGift, cancel)
+	defer alarm.Stop()
 	g := gift{Donor: d, ctx: ctx, asker: asker, link: link}
 	frame, err := link.Read(maxWantBytes, wantPatience)
 	if err != nil {
@@ -67,6 +73,11 @@ func (d *Donor) Serve(ctx context.Context, asker int, link Link) error {
 			return err
 		}
 	}
+	if d.store.Hole().Exists() {
+		return g.sendNone()
+	} else if g.want.Through > 0 {
+		return g.sendOnlyHistory()
+	}
 	saved, rows, err := d.store.OpenState()
 	if saved == nil {
 		return errors.Join(g.sendNone(), err)
@@ -77,39 +88,74 @@ func (d *Donor) Serve(ctx context.Context, asker int, link Link) error {
 	if err != nil || label.Height < g.want.Least {
 		return errors.Join(g.sendNone(), err)
 	}
-	if err := g.sendHistory(label.Proof.Height); err != nil {
+	content := bufio.NewReaderSize(saved, replica.MostIDSumBytes)
+	base, sealed, err := g.leapTo(label, content)
+	if err != nil {
 		return err
 	}
-	if err := g.sendCheckpoint(label, saved); err != nil {
-		return err
+	alarm.Reset(longestGift + time.Duration(label.Size+label.Shelf.Bytes+sealed.Bytes())*giftAByte)
+	steps := []func() error{
+		func() error { return g.sendHistory(g.want.After, label.Proof.Height) },
+		func() error { return g.sendCheckpoint(heading{Label: &label}, content) },
+	}
+	if base != nil {
+		steps = []func() error{
+			func() error { return g.sendCheckpoint(heading{Label: &label, Level: base}, content) },
+			func() error { return g.sendIDs(sealed) },
+			func() error { return g.sendHistory(base.Height, label.Proof.Height) },
+			func() error { return g.send(record.Encode(heading{Label: &label})) },
+		}
+	}
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
 	}
 	return g.sendShelf(rows)
 }
 
+// sendOnlyHistory gives as much as the donor has.
+func (g gift) sendOnlyHistory() error {
+	last, err := g.store.LastSealed()
+	if err != nil || last <= g.want.After {
+		return errors.Join(g.sendNone(), err)
+	}
+	return g.sendHistory(g.want.After, min(last, g.want.Through))
+}
+
 // sendNone is silent if this donor has more history than the asker, who would take it to lack the vote records too.
 func (g gift) sendNone() error {
-	if last, err := g.store.LastSealed(); err != nil || last > g.want.After {
+	last, err := g.store.LastSealed()
+	if hole := g.store.Hole(); hole.Exists() {
+		last = hole.After.Height
+	}
+	if err != nil || last > g.want.After {
 		return errors.Join(errNothingNewer, err)
 	}
 	return errors.Join(errNothingNewer, g.send(record.Encode(heading{None: true})))
 }
 
-func (g gift) sendHistory(through uint64) error {
-	if g.want.After >= through {
+// endedBy returns the seq of the last result up to a sealed height, or the genesis.
+func (g gift) endedBy(height uint64) (uint64, error) {
+	if height == 0 {
+		return 0, nil
+	}
+	if signature, err := g.store.Seal(height); signature == nil {
+		return 0, errors.Join(fmt.Errorf("height %d has no seal", height), err)
+	}
+	last, err := g.store.Level(height)
+	return last.Total.Ended, err
+}
+
+func (g gift) sendHistory(after, through uint64) error {
+	if after >= through {
 		return nil
 	}
-	var ended uint64
-	if g.want.After > 0 {
-		if signature, err := g.store.Seal(g.want.After); signature == nil {
-			return errors.Join(fmt.Errorf("height %d has no seal", g.want.After), err)
-		}
-		last, err := g.store.Level(g.want.After)
-		if err != nil {
-			return err
-		}
-		ended = last.Total.Ended
+	ended, err := g.endedBy(after)
+	if err != nil {
+		return err
 	}
-	for height := g.want.After; height < through; {
+	for height := after; height < through; {
 		l, err := g.levelAfter(height, through)
 		if err != nil {
 			return err
@@ -140,21 +186,31 @@ func (g gift) levelAfter(height, through uint64) (*level, error) {
 	if err != nil {
 		return nil, err
 	}
-	stored, err := g.store.Level(height)
+	l, err := g.levelAt(height)
 	if err != nil {
 		return nil, err
 	}
-	l := &level{Height: height, Total: stored.Total, Chain: stored.Notices, Recorded: through + 1}
-	for _, leaf := range stored.Leaves {
-		l.Leaves = append(l.Leaves, leaf[:]...)
-	}
-	if l.Seal, err = g.store.Seal(height); err != nil || l.Total.Unix < g.want.Since {
-		return l, err
+	l.Recorded = through + 1
+	if l.Total.Unix < g.want.Since {
+		return l, nil
 	}
 	recorded, err := g.store.NextRecorded(height)
 	if recorded > 0 {
 		l.Recorded = recorded
 	}
+	return l, err
+}
+
+func (g gift) levelAt(height uint64) (*level, error) {
+	stored, err := g.store.Level(height)
+	if err != nil {
+		return nil, err
+	}
+	l := &level{Height: height, Total: stored.Total, Chain: stored.Notices}
+	for _, leaf := range stored.Leaves {
+		l.Leaves = append(l.Leaves, leaf[:]...)
+	}
+	l.Seal, err = g.store.Seal(height)
 	return l, err
 }
 
@@ -190,12 +246,13 @@ func (g gift) sendResultAfter(seq uint64, withRecord bool) (sent uint64, _ error
 	return r.Location.Seq, g.send(record.Encode(result{Leaf: r.Leaf, Statement: r.Statement, Record: r.Record}))
 }
 
-func (g gift) sendCheckpoint(label replica.Label, content io.Reader) error {
+func (g gift) sendCheckpoint(h heading, content io.Reader) error {
+	label := h.Label
 	anchor, err := g.anchor(label.Height)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(g.send(record.Encode(heading{Label: &label})), g.send(anchor)); err != nil {
+	if err := errors.Join(g.send(record.Encode(h)), g.send(anchor)); err != nil {
 		return err
 	}
 	chunk := make([]byte, chunkBytes)

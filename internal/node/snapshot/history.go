@@ -63,6 +63,9 @@ func (t *transfer) readLevel(l *level) error {
 	}
 	t.last, t.ended = record.Link{Height: l.Height, Root: root}, l.Total.Ended
 	t.given += 1 + len(block.Results)
+	if t.want.Through > 0 {
+		return t.fill(block, root)
+	}
 	return t.Store.Write(block)
 }
 
@@ -109,23 +112,36 @@ func (t *transfer) readNotices(l *level) error {
 
 // checkLevel makes sure that l is sealed, and is the very next height that was.
 func (t *transfer) checkLevel(l *level) (leaves []record.Digest, root record.Digest, err error) {
+	if leaves, err = t.checkSealed(l, 0, record.Encode(record.Statement{Link: &t.last})); err != nil {
+		return nil, root, err
+	}
+	return leaves, seal.NewTree(leaves).Root(), nil
+}
+
+// checkSealed makes sure that l is sealed, with its total, and with a statement at one of its first two leaves.
+func (t *transfer) checkSealed(l *level, leaf int, statement []byte) (leaves []record.Digest, _ error) {
 	const size = len(record.Digest{})
 	if len(l.Leaves)%size != 0 || len(l.Leaves) < 2*size || len(l.Seal) != len(seal.Signature{}) || len(l.Notices) > 0 && !l.hasNotices() {
-		return nil, root, fmt.Errorf("%w: its heading is malformed", errLie)
+		return nil, fmt.Errorf("%w: its heading is malformed", errLie)
 	}
 	for leaf := range slices.Chunk(l.Leaves, size) {
 		leaves = append(leaves, record.Digest(leaf))
 	}
-	link, total := record.Encode(record.Statement{Link: &t.last}), record.Encode(store.Level{Total: l.Total, Notices: l.Chain}.Summary())
 	// A tree pads itself with zeros, so more of them would not change its root.
-	if leaves[0] != seal.Leaf(link) || leaves[1] != seal.Leaf(total) || slices.Contains(leaves, record.Digest{}) {
-		return nil, root, fmt.Errorf("%w: it does not follow height %d", errLie, t.last.Height)
+	if leaves[leaf] != seal.Leaf(statement) || leaves[1] != seal.Leaf(record.Encode(l.summary())) || slices.Contains(leaves, record.Digest{}) {
+		return nil, fmt.Errorf("%w: it does not follow height %d", errLie, t.last.Height)
 	}
-	tree := seal.NewTree(leaves)
-	if _, err := t.Verifier.Verify(tree.Prove(l.Height, seal.Signature(l.Seal), 0, link)); err != nil {
-		return nil, root, fmt.Errorf("%w: %v", errLie, err)
+	if _, err := t.Verifier.Verify(seal.NewTree(leaves).Prove(l.Height, seal.Signature(l.Seal), leaf, statement)); err != nil {
+		return nil, fmt.Errorf("%w: %v", errLie, err)
 	}
-	return leaves, tree.Root(), nil
+	if t.GivenUp != nil && t.GivenUp(l.Height, l.Total) {
+		return nil, fmt.Errorf("%w: a recovery has given it up", errLie)
+	}
+	return leaves, nil
+}
+
+func (l *level) summary() record.Statement {
+	return store.Level{Total: l.Total, Notices: l.Chain}.Summary()
 }
 
 // excused reports whether to do without a height's vote records or notices, until [Asker.Mend] finds them. Operators keep

@@ -10,12 +10,17 @@
 //   - The checkpoint's shelf, whose size and sum are sealed with it.
 //   - The log's block at that height, with the commit that decided it.
 //
+// A long history would keep the asker from voting for hours, and the donor may have moved it to an archive. So the
+// donor may have it leap: in place of the history up to the checkpoint it sends the index of ids, whose sum the
+// checkpoint has. That leaves a [store.Hole], which the asker fills once it votes, by asking for history alone.
+//
 // Epochs change none of this. The seal's key stays the same, the checkpoint names
 // its own epoch, and the log learns by itself who could decide its block.
 //
 // The asker sends a want. The donor answers with a heading, its notices and its results for
 // each height, a last heading with the label, the anchor, the content, and
-// the shelf.
+// the shelf. For a leap, the label, the anchor and the content come first, and then the ids;
+// the last heading is then followed only by the shelf.
 package snapshot
 
 import (
@@ -25,7 +30,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// A Snapshot has been verified, and the history up to it is in the store. So is its
+// A Snapshot has been verified, and the history up to it is in the store, but for any hole. So is its
 // shelf, for [store.Store.AdoptCheckpoint].
 type Snapshot struct {
 	Checkpoint *replica.Checkpoint
@@ -53,9 +58,11 @@ type want struct {
 	After uint64   // the last sealed height that the asker has
 	Least uint64   // the lowest checkpoint that is of use to it
 	Since int64    // it keeps no vote records from before this time, in milliseconds
+	// Through, if set, asks only for the history up to that height.
+	Through uint64
 }
 
-// A heading has one of its fields.
+// A heading has one of its fields, but that for a leap has the label and the level to leap to.
 type heading struct {
 	Level *level         `cbor:"1,keyasint,omitempty"`
 	Label *replica.Label `cbor:"2,keyasint,omitempty"`

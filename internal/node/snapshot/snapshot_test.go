@@ -21,6 +21,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/store/ids"
 	"github.com/tallyhall/tallyhall/internal/store/shelf"
 )
 
@@ -43,9 +44,19 @@ type past struct {
 	checkpoint *replica.Checkpoint
 }
 
+func votesOf(seq uint64) []byte { return fmt.Append(nil, "votes ", seq) }
+
+func statementOf(seq uint64) record.Statement {
+	return record.Statement{Result: &record.Result{Question: record.QuestionID{byte(seq)}, Record: record.Hash("record", votesOf(seq))}}
+}
+
 func newPast(t testing.TB) *past {
 	group, secrets, _ := seal.Deal(1, rand.NewChaCha8([32]byte{}))
-	content := bytes.Repeat([]byte("hall"), chunkBytes/3)
+	var sum ids.Sum
+	for seq := uint64(1); seq < checkpointHeight; seq++ {
+		sum.Add(record.QuestionID{byte(seq)}, ids.NewValue(seq, record.Digest{}, seal.Leaf(record.Encode(statementOf(seq)))))
+	}
+	content := append(record.Encode(sum), bytes.Repeat([]byte("hall"), chunkBytes/3)...)
 	p := &past{TB: t, key: group.Key, checkpoint: &replica.Checkpoint{Content: [][]byte{content}}}
 	p.checkpoint.Label = replica.Label{Height: checkpointHeight, Size: uint64(len(content)), Sum: sha256.Sum256(content)}
 	p.checkpoint.Shelf, _ = p.shelve(p.open(vfs.NewMem())).Summary()
@@ -67,8 +78,8 @@ func newPast(t testing.TB) *past {
 		add(record.Statement{Link: &link})
 		add(b.Level.Summary())
 		for seq := height - 1; seq <= height; seq++ {
-			r := store.Result{Location: store.Location{Seq: seq, Height: height}, ID: record.QuestionID{byte(seq)}, Record: fmt.Append(nil, "votes ", seq)}
-			r.Leaf, r.Statement = add(record.Statement{Result: &record.Result{Question: r.ID, Record: record.Hash("record", r.Record)}})
+			r := store.Result{Location: store.Location{Seq: seq, Height: height}, ID: record.QuestionID{byte(seq)}, Record: votesOf(seq)}
+			r.Leaf, r.Statement = add(statementOf(seq))
 			b.Results = append(b.Results, r)
 		}
 		leaf, statement := add(p.checkpoint.Statement())
@@ -218,8 +229,7 @@ func (p *past) holds(a *Asker, got *Snapshot, recordsFrom uint64) {
 			p.Fatalf("height %d is %+v", height, level)
 		}
 		for _, want := range want.Results {
-			entry, _, _ := a.Store.Locate(want.ID)
-			got, err := a.Store.Result(entry.Seq)
+			got, _, err := a.Store.Find(want.ID)
 			p.must(err)
 			if got.Record, _ = a.Store.Record(got); height < recordsFrom {
 				want.Record = nil
@@ -260,37 +270,38 @@ func editLevel(frame []byte, edit func(*level)) []byte {
 	return record.Encode(h)
 }
 
+var lies = map[string]func(frames [][]byte, i int) [][]byte{
+	"stop":          func(f [][]byte, i int) [][]byte { return f[:i] },
+	"skip a frame":  func(f [][]byte, i int) [][]byte { return slices.Delete(f, i, i+1) },
+	"skip a height": func(f [][]byte, i int) [][]byte { return slices.Delete(f, i, min(i+framesPerHeight, len(f))) },
+	"repeat":        func(f [][]byte, i int) [][]byte { f[i] = f[max(0, i-1)]; return f },
+	"last byte":     func(f [][]byte, i int) [][]byte { f[i][len(f[i])-1] ^= 1; return f },
+	"middle byte":   func(f [][]byte, i int) [][]byte { f[i][len(f[i])/2] ^= 1; return f },
+	"early byte":    func(f [][]byte, i int) [][]byte { f[i][3] ^= 1; return f },
+	"hide a result": func(f [][]byte, i int) [][]byte {
+		f[i] = editLevel(f[i], func(l *level) { l.Total.Ended-- })
+		return slices.Delete(f, min(i+framesPerHeight-1, len(f)), min(i+framesPerHeight, len(f)))
+	},
+	"pad the leaves": func(f [][]byte, i int) [][]byte {
+		f[i] = editLevel(f[i], func(l *level) { l.Leaves = append(l.Leaves, make([]byte, 32)...) })
+		return f
+	},
+	"withhold notices": func(f [][]byte, i int) [][]byte {
+		f[i] = editLevel(f[i], func(l *level) { l.Notices = nil })
+		return slices.Delete(f, min(i+1, len(f)), min(i+4, len(f)))
+	},
+	"deny the notices": func(f [][]byte, i int) [][]byte {
+		f[i] = editLevel(f[i], func(l *level) { l.Notices, l.Chain = nil, record.Digest{} })
+		return slices.Delete(f, min(i+1, len(f)), min(i+4, len(f)))
+	},
+	"withhold votes": func(f [][]byte, i int) [][]byte {
+		f[i] = editLevel(f[i], func(l *level) { l.Recorded++ })
+		return f
+	},
+}
+
 // Each lie is told at each frame in turn, by the donor that is asked first: for a snapshot, and for the records that one came without.
 func TestNoLieGetsThrough(t *testing.T) {
-	lies := map[string]func(frames [][]byte, i int) [][]byte{
-		"stop":          func(f [][]byte, i int) [][]byte { return f[:i] },
-		"skip a frame":  func(f [][]byte, i int) [][]byte { return slices.Delete(f, i, i+1) },
-		"skip a height": func(f [][]byte, i int) [][]byte { return slices.Delete(f, i, min(i+framesPerHeight, len(f))) },
-		"repeat":        func(f [][]byte, i int) [][]byte { f[i] = f[max(0, i-1)]; return f },
-		"last byte":     func(f [][]byte, i int) [][]byte { f[i][len(f[i])-1] ^= 1; return f },
-		"middle byte":   func(f [][]byte, i int) [][]byte { f[i][len(f[i])/2] ^= 1; return f },
-		"early byte":    func(f [][]byte, i int) [][]byte { f[i][3] ^= 1; return f },
-		"hide a result": func(f [][]byte, i int) [][]byte {
-			f[i] = editLevel(f[i], func(l *level) { l.Total.Ended-- })
-			return slices.Delete(f, min(i+framesPerHeight-1, len(f)), min(i+framesPerHeight, len(f)))
-		},
-		"pad the leaves": func(f [][]byte, i int) [][]byte {
-			f[i] = editLevel(f[i], func(l *level) { l.Leaves = append(l.Leaves, make([]byte, 32)...) })
-			return f
-		},
-		"withhold notices": func(f [][]byte, i int) [][]byte {
-			f[i] = editLevel(f[i], func(l *level) { l.Notices = nil })
-			return slices.Delete(f, min(i+1, len(f)), min(i+4, len(f)))
-		},
-		"deny the notices": func(f [][]byte, i int) [][]byte {
-			f[i] = editLevel(f[i], func(l *level) { l.Notices, l.Chain = nil, record.Digest{} })
-			return slices.Delete(f, min(i+1, len(f)), min(i+4, len(f)))
-		},
-		"withhold votes": func(f [][]byte, i int) [][]byte {
-			f[i] = editLevel(f[i], func(l *level) { l.Recorded++ })
-			return f
-		},
-	}
 	p := newPast(t)
 	donor, stingy := p.donor(), peer{Donor: p.donor()}
 	p.must(stingy.store.ExpireRecords(time.UnixMilli(epoch + heights)))

@@ -35,10 +35,14 @@ func (b *Bars) pass(agreed, answered ballot.Set, needsSure bool) Tally {
 	t := b.open(agreed, needsSure)
 	// Where opinion is even, some small rung would pass by luck. So the answers
 	// beyond a rung must not put those who agree under the floor.
-	if agreed.Len() < (ballot.Strictness{}).Floor(answered.Len()) {
+	agreeing := agreed.Len()
+	if agreeing < (ballot.Strictness{}).Floor(answered.Len()) {
 		return t
 	}
 	passes := func(r ballot.Rung) bool {
+		if agreeing < r.Bar {
+			return false
+		}
 		return agreed.Below(r.Seats) >= r.Bar && b.Diverse(agreed, r.Seats)
 	}
 	t.Sure = b.decideAt(&t, b.Ladders.Sure.From(b.LeastSeats), passes)
@@ -46,6 +50,21 @@ func (b *Bars) pass(agreed, answered ballot.Set, needsSure bool) Tally {
 		t.State, t.Leader = Passed, agreed.First()
 	}
 	return t
+}
+
+// lowestBars returns the fewest seats that could pass any answer, and one that needs a sure count.
+func (b *Bars) lowestBars() (plain, sure int) {
+	lowest := func(l ballot.Ladder) int {
+		bar := b.Called + 1
+		for _, r := range l.From(b.LeastSeats).UpTo(b.Called) {
+			bar = min(bar, r.Bar)
+		}
+		return bar
+	}
+	if sure = lowest(b.Ladders.Sure); b.Sure {
+		return sure, sure
+	}
+	return min(lowest(b.Ladders.Plain), sure), sure
 }
 
 // split reports whether both sides have more seats, on some rung, than liars and slips could give one side of a clear question.

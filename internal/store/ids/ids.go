@@ -1,4 +1,4 @@
-// Package ids finds the seq of an ended question by its id.
+// Package ids finds the [Value] of an ended question by its id.
 //
 // Nearly every lookup is for a new question, and must cost as little after years as on the first day. Filters would
 // need memory for every id. So the newest ids are in memory, and the others in a few tables that take one read each.
@@ -48,9 +48,11 @@ type Index struct {
 
 	mu      sync.RWMutex
 	last    uint64 // seq
-	recent  map[record.QuestionID]uint64
-	saving  map[record.QuestionID]uint64 // on its way to a table
-	tables  []*table                     // oldest first
+	recent  map[record.QuestionID]Value
+	saving  map[record.QuestionID]Value // on its way to a table
+	tables  []*table                    // oldest first
+	saved   func() error                // waits until the latest table has been made
+	era     int                         // counts the arrivals that have replaced all the tables
 	workers sync.WaitGroup
 	closed  atomic.Bool
 }
@@ -59,7 +61,7 @@ const leastTable = 1 << 17
 
 // Open opens the index in a directory, or makes one. It keeps no table that reaches past the owner's last result.
 func Open(fs vfs.FS, dir string, owner Owner, lastResult uint64) (*Index, error) {
-	x := &Index{fs: fs, dir: dir, owner: owner, least: leastTable, recent: map[record.QuestionID]uint64{}}
+	x := &Index{fs: fs, dir: dir, owner: owner, least: leastTable, recent: map[record.QuestionID]Value{}}
 	var fresh [aes.BlockSize]byte
 	_, _ = rand.Read(fresh[:]) // It never fails.
 	x.secret = keyIn(fresh[:])
@@ -118,41 +120,41 @@ func (x *Index) Last() uint64 {
 }
 
 // Add takes the next result, and ignores one that it has.
-func (x *Index) Add(id record.QuestionID, seq uint64) {
+func (x *Index) Add(id record.QuestionID, v Value) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if seq <= x.last {
+	if v.Seq() <= x.last {
 		return
 	}
-	x.recent[id], x.last = seq, seq
+	x.recent[id], x.last = v, v.Seq()
 	if len(x.recent) >= x.least && x.saving == nil {
 		x.beginSaving()
 	}
 }
 
-var pages = sync.Pool{New: func() any { return new(page) }}
+var pages = sync.Pool{New: func() any { return new(pagePair) }}
 
-// Find returns the seq of each question, or 0 for one that it does not have.
-func (x *Index) Find(ids ...record.QuestionID) (seqs []uint64, err error) {
+// Find returns the value of each question, or zero for one that it does not have.
+func (x *Index) Find(ids ...record.QuestionID) (values []Value, err error) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	seqs, p := make([]uint64, len(ids)), pages.Get().(*page)
+	values, p := make([]Value, len(ids)), pages.Get().(*pagePair)
 	defer pages.Put(p)
 	for i := range ids {
-		seqs[i] = cmp.Or(x.recent[ids[i]], x.saving[ids[i]])
+		values[i] = cmp.Or(x.recent[ids[i]], x.saving[ids[i]])
 		x.cipher.Encrypt(p[:], ids[i][:])
 		k := keyIn(p[:])
-		for t := len(x.tables) - 1; t >= 0 && seqs[i] == 0; t-- {
-			if seqs[i], err = x.tables[t].find(k, p); err != nil {
+		for t := len(x.tables) - 1; t >= 0 && values[i].Seq() == 0; t-- {
+			if values[i], err = x.tables[t].find(k, p); err != nil {
 				return nil, err
 			}
 		}
 	}
-	return seqs, nil
+	return values, nil
 }
 
 // Each visits all that the index has, in no order, until visit gives an error. It holds nobody up, however long it takes.
-func (x *Index) Each(visit func(id record.QuestionID, seq uint64) error) error {
+func (x *Index) Each(visit func(id record.QuestionID, v Value) error) error {
 	unsaved, tables, err := x.freeze()
 	for _, t := range tables {
 		defer t.file.Close()
@@ -160,8 +162,8 @@ func (x *Index) Each(visit func(id record.QuestionID, seq uint64) error) error {
 	if err != nil {
 		return err
 	}
-	for id, seq := range unsaved {
-		if err := visit(id, seq); err != nil {
+	for id, v := range unsaved {
+		if err := visit(id, v); err != nil {
 			return err
 		}
 	}
@@ -174,7 +176,7 @@ func (x *Index) Each(visit func(id record.QuestionID, seq uint64) error) error {
 				return err
 			}
 			x.cipher.Decrypt(id[:], e.key.appendTo(id[:0]))
-			if err := visit(*id, e.seq); err != nil {
+			if err := visit(*id, e.Value); err != nil {
 				return err
 			}
 		}
@@ -183,7 +185,7 @@ func (x *Index) Each(visit func(id record.QuestionID, seq uint64) error) error {
 }
 
 // freeze opens the tables again, so that they outlast a merge.
-func (x *Index) freeze() (unsaved map[record.QuestionID]uint64, tables []*table, _ error) {
+func (x *Index) freeze() (unsaved map[record.QuestionID]Value, tables []*table, _ error) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	unsaved = maps.Clone(x.recent)
@@ -206,4 +208,20 @@ func (x *Index) Backup(dir string) error {
 	tables := slices.Clone(x.tables)
 	x.mu.RUnlock()
 	return pebblefs.Share(x.fs, x.dir, dir, tables)
+}
+
+// ReadTables holds those of its tables that have some names to their checksums, and counts their ids.
+func (x *Index) ReadTables(names []string) (count uint64, _ error) {
+	_, tables, err := x.freeze()
+	for _, t := range tables {
+		defer t.file.Close()
+		if !slices.Contains(names, t.String()) {
+			continue
+		}
+		for next, read := t.entries(), uint64(0); read < t.count && err == nil; read++ {
+			_, err = next()
+		}
+		count += t.count
+	}
+	return count, err
 }

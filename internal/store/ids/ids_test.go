@@ -40,9 +40,13 @@ func idOf(seq uint64) (id record.QuestionID) {
 	return id
 }
 
+func valueOf(seq uint64) Value {
+	return NewValue(seq, record.Hash("request", record.Number(seq)), record.Hash("leaf", record.Number(seq)))
+}
+
 func (x *Index) addThrough(last uint64) {
 	for seq := x.Last() + 1; seq <= last; seq++ {
-		x.Add(idOf(seq), seq)
+		x.Add(idOf(seq), valueOf(seq))
 		if seq%uint64(x.least) == 0 {
 			x.workers.Wait()
 		}
@@ -58,11 +62,12 @@ func (x *Index) holds(t *testing.T) {
 		if seq > last {
 			want = 0
 		}
-		if got, err := x.Find(idOf(seq)); err != nil || got[0] != want {
+		if got, err := x.Find(idOf(seq)); err != nil || got[0].Seq() != want {
 			t.Fatalf("among %d, id %d gives %v, %v", last, seq, got, err)
 		}
 	}
-	err := x.Each(func(id record.QuestionID, seq uint64) error {
+	err := x.Each(func(id record.QuestionID, v Value) error {
+		seq := v.Seq()
 		if id != idOf(seq) || seen[seq] {
 			return fmt.Errorf("result %d has the id %v, or came twice", seq, id)
 		}
@@ -75,7 +80,7 @@ func (x *Index) holds(t *testing.T) {
 }
 
 func TestALargeIndexHasFewTablesAndIsSmall(t *testing.T) {
-	const results, mostBytes = 50_000, 28
+	const results, mostBytes = 50_000, 37
 	x := open(t, vfs.NewMem(), "ids", 0)
 	defer x.Close()
 	x.least = 100
@@ -96,8 +101,8 @@ func TestIDsAreFoundWhileTablesAreMadeAndMerged(t *testing.T) {
 	defer x.Close()
 	x.least = 20
 	for seq := uint64(1); seq <= 1000; seq++ {
-		x.Add(idOf(seq), seq)
-		x.Add(idOf(seq/2), seq/2) // as a replay would
+		x.Add(idOf(seq), valueOf(seq))
+		x.Add(idOf(seq/2), valueOf(seq/2)) // as a replay would
 		if seq%20 == 0 {
 			x.holds(t)
 		}
@@ -139,7 +144,7 @@ func TestADamagedTableDeniesNoID(t *testing.T) {
 	for at := pageBytes; at < len(file); at += 97 {
 		file[at] ^= 4
 		for seq := uint64(1); seq <= 500; seq++ {
-			if got, err := x.Find(idOf(seq)); err == nil && got[0] != seq {
+			if got, err := x.Find(idOf(seq)); err == nil && got[0] != valueOf(seq) {
 				t.Fatalf("with byte %d changed, id %d gives %v", at, seq, got)
 			}
 		}
@@ -166,5 +171,15 @@ func BenchmarkNewIDs(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*len(block)), "find-µs")
 			b.ReportMetric(float64(adding.Microseconds())/float64(added), "add-µs")
 		})
+	}
+}
+
+// Without the salt, an asker could look for two requests with one tag before it sent either.
+func TestATagDependsOnTheRequestAndOnTheLeaf(t *testing.T) {
+	const seq = 1<<seqBits - 1
+	request, other := record.Digest{31: 1}, record.Digest{31: 2}
+	v, salted := NewValue(seq, request, record.Digest{}), NewValue(seq, request, record.Digest{saltedBytes - 1: 1})
+	if v.Seq() != seq || !v.AskedBy(request) || v.AskedBy(other) || [tagBytes]byte(v[saltedBytes:]) == [tagBytes]byte(salted[saltedBytes:]) {
+		t.Errorf("the values are %x and %x", v, salted)
 	}
 }

@@ -15,14 +15,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 const (
 	pageBytes   = 2048
-	entryBytes  = 24
-	pageEntries = 85
-	// meanEntries leaves room in most pages, so that four lookups in five read only one. An id takes 27 bytes.
-	meanEntries = 76
+	keyBytes    = 16
+	entryBytes  = keyBytes + len(Value{})
+	pageEntries = 60
+	// meanEntries leaves some room, so that most lookups end within the two pages that they read at once. An id takes 36 bytes.
+	meanEntries = 57
 
 	countAt, sumAt = pageEntries * entryBytes, pageBytes - 4
 	streamBytes    = 256 << 10
@@ -48,7 +50,7 @@ func (k key) compare(other key) int {
 
 type entry struct {
 	key key
-	seq uint64
+	Value
 }
 
 // A page has its entries, their count, and a checksum that also covers its number.
@@ -58,11 +60,11 @@ func (p *page) count() int { return int(p[countAt]) }
 
 func (p *page) entry(i int) entry {
 	b := p[i*entryBytes:]
-	return entry{keyIn(b), binary.BigEndian.Uint64(b[entryBytes-8:])}
+	return entry{keyIn(b), Value(b[keyBytes:])}
 }
 
 func (p *page) add(e entry) {
-	binary.BigEndian.AppendUint64(e.key.appendTo(p[:p.count()*entryBytes]), e.seq)
+	copy(p[len(e.key.appendTo(p[:p.count()*entryBytes])):], e.Value[:])
 	p[countAt]++
 }
 
@@ -71,7 +73,8 @@ func (p *page) sum(number uint64) uint32 { return crc32.Update(uint32(number), c
 // A span is the results whose seqs are above after, and not above through. It names their table's file.
 type span struct{ after, through uint64 }
 
-const nameFormat = "%d-%d.ids"
+// Tables of earlier formats have other names. So an upgrade drops them, and indexes the results again.
+const nameFormat = "%d-%d.tagged.ids"
 
 func (s span) String() string { return fmt.Sprintf(nameFormat, s.after, s.through) }
 
@@ -93,7 +96,11 @@ func (t *table) home(k key) uint64 {
 }
 
 func openTable(fs vfs.FS, dir string, s span) (*table, error) {
-	file, err := fs.Open(fs.PathJoin(dir, s.String()))
+	return openTableAt(fs, fs.PathJoin(dir, s.String()), s)
+}
+
+func openTableAt(fs vfs.FS, path string, s span) (*table, error) {
+	file, err := fs.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, durable.Corrupt(err)
 	} else if err != nil {
@@ -103,7 +110,7 @@ func openTable(fs vfs.FS, dir string, s span) (*table, error) {
 	if err := t.read(first, 0); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	t.secret, t.count = first.entry(0).key, first.entry(0).seq
+	t.secret, t.count = first.entry(0).key, first.entry(0).Seq()
 	return t, nil
 }
 
@@ -124,17 +131,31 @@ func (t *table) check(p *page, number uint64, readErr error) error {
 	return nil
 }
 
-// find returns a key's seq, or 0. It reads into p.
-func (t *table) find(k key, p *page) (seq uint64, _ error) {
-	for number := t.home(k); ; number++ {
-		if err := t.read(p, number); err != nil {
-			return 0, err
+// A pagePair takes hardly longer to read than one page.
+type pagePair [2 * pageBytes]byte
+
+// find returns a key's value, or zero. It reads into pair.
+func (t *table) find(k key, pair *pagePair) (Value, error) {
+	var unread []byte
+	var readErr error
+	for number := t.home(k); ; number, unread = number+1, unread[pageBytes:] {
+		if len(unread) < pageBytes {
+			var size int
+			size, readErr = t.file.ReadAt(pair[:], int64(number*pageBytes))
+			unread = pair[:size]
 		}
-		i, found := sort.Find(p.count(), func(i int) int { return k.compare(p.entry(i).key) })
+		if len(unread) < pageBytes {
+			return Value{}, t.check(nil, number, cmp.Or(readErr, io.EOF))
+		}
+		p := (*page)(unread)
+		if err := t.check(p, number, nil); err != nil {
+			return Value{}, err
+		}
+		i, found := sort.Find(p.count(), func(i int) int { return k.compare(keyIn(p[i*entryBytes:])) })
 		if found {
-			return p.entry(i).seq, nil
+			return p.entry(i).Value, nil
 		} else if i < pageEntries {
-			return 0, nil
+			return Value{}, nil
 		}
 	}
 }
@@ -172,9 +193,9 @@ func merged(a, b cursor) cursor {
 	}
 	return func() (entry, error) {
 		i := 0
-		if heads[0].seq == 0 {
+		if heads[0].Seq() == 0 {
 			i = 1
-		} else if heads[1].seq > 0 && heads[1].key.compare(heads[0].key) < 0 {
+		} else if heads[1].Seq() > 0 && heads[1].key.compare(heads[0].key) < 0 {
 			i = 1
 		}
 		least, err := heads[i], cmp.Or(errs[0], errs[1])
@@ -195,12 +216,12 @@ func (t *table) write(file io.Writer, next cursor, alive func() error) error {
 		_, err := to.Write(p[:])
 		*p, number, failure = page{}, number+1, cmp.Or(failure, err, alive())
 	}
-	p.add(entry{t.secret, t.count})
+	p.add(entry{t.secret, NewValue(t.count, record.Digest{}, record.Digest{})})
 	for failure == nil {
 		e, err := next()
 		if err != nil {
 			return err
-		} else if e.seq == 0 {
+		} else if e.Seq() == 0 {
 			break
 		}
 		for number < t.home(e.key) {

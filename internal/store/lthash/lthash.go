@@ -26,6 +26,13 @@ func (s *Sum) Add(member [sha256.Size]byte) { s.add(&member, 1) }
 // Remove takes it out again.
 func (s *Sum) Remove(member [sha256.Size]byte) { s.add(&member, -1) }
 
+// Join puts in all the members of another set.
+func (s *Sum) Join(other *Sum) {
+	for i := 0; i < len(s); i += 8 {
+		s.addWord(i, binary.LittleEndian.Uint64(other[i:]), 0)
+	}
+}
+
 // addPortably adds a member 1 or -1 times. It stretches the digest by AES in counter mode, since processors do that quickly.
 func (s *Sum) addPortably(member [sha256.Size]byte, times int) {
 	invert := uint64(min(times, 0))

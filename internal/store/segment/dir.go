@@ -15,6 +15,8 @@ import (
 const (
 	mostOpen     = 6  // files that can be appended to: both series, at the head, just behind it, and where a gap is being mended
 	mostUnsynced = 64 // files that are finished, and wait to be closed
+
+	cachedRecords = 32 << 20 // bytes at the end of a file of records, which the system keeps in memory
 )
 
 // A Dir is a directory of segments. Read, Sync, Files and Remove may run beside anything, and the other methods one at a time.
@@ -63,7 +65,7 @@ func (d *Dir) path(f File) string { return d.fs.PathJoin(d.dir, f.String()) }
 func (d *Dir) Files() (files []File, _ error) {
 	names, err := d.fs.List(d.dir)
 	for _, name := range names {
-		if f, ok := parseName(name); ok {
+		if f, ok := ParseName(name); ok {
 			files = append(files, f)
 		}
 	}
@@ -125,6 +127,9 @@ func (d *Dir) write(t *tail) error {
 	}
 	_, err := t.file.Write(t.pending)
 	t.size, t.pending = t.size+int64(len(t.pending)), t.pending[:0]
+	if t.name.Series == Records {
+		pebblefs.Uncache(t.file, t.size-cachedRecords)
+	}
 	return err
 }
 

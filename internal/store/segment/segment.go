@@ -59,7 +59,8 @@ type File struct {
 
 func (f File) String() string { return fmt.Sprintf(nameFormats[f.Series], f.Span, f.Part) }
 
-func parseName(name string) (f File, ok bool) {
+// ParseName returns the file that has a name, if any does.
+func ParseName(name string) (f File, ok bool) {
 	for series, format := range nameFormats {
 		if _, err := fmt.Sscanf(name, format, &f.Span, &f.Part); err == nil {
 			f.Series = Series(series)
@@ -104,28 +105,37 @@ const FirstOffset = int64(len(magic))
 
 // ReadFrame returns the frame at an offset of a file of some size, and the offset of the next.
 func ReadFrame(file io.ReaderAt, size, offset int64) (_ Frame, next int64, err error) {
+	summed, next, err := readSummed(file, size, offset)
+	if err != nil {
+		return Frame{}, 0, err
+	}
+	payload, err := s2.Decode(nil, summed[labelBytes:])
+	return Frame{Kind: summed[0], Height: binary.BigEndian.Uint64(summed[1:]), Payload: payload}, next, err
+}
+
+// readSummed returns all of a frame that its checksum covers, once it has checked that.
+func readSummed(file io.ReaderAt, size, offset int64) (summed []byte, next int64, err error) {
 	var length [lengthBytes]byte
 	if offset+lengthBytes > size {
-		return Frame{}, 0, ErrTorn
+		return nil, 0, ErrTorn
 	}
 	if _, err := file.ReadAt(length[:], offset); err != nil {
-		return Frame{}, 0, err
+		return nil, 0, err
 	}
 	rest := int64(binary.BigEndian.Uint32(length[:]))
 	next = offset + lengthBytes + rest
 	if next > size || rest < sumBytes+labelBytes {
-		return Frame{}, 0, ErrTorn
+		return nil, 0, ErrTorn
 	}
 	whole := make([]byte, rest)
 	if _, err := file.ReadAt(whole, offset+lengthBytes); err != nil {
-		return Frame{}, 0, err
+		return nil, 0, err
 	}
-	summed := whole[sumBytes:]
+	summed = whole[sumBytes:]
 	if crc32.Checksum(summed, castagnoli) != binary.BigEndian.Uint32(whole) {
-		return Frame{}, 0, ErrTorn
+		return nil, 0, ErrTorn
 	}
-	payload, err := s2.Decode(nil, summed[labelBytes:])
-	return Frame{Kind: summed[0], Height: binary.BigEndian.Uint64(summed[1:]), Payload: payload}, next, err
+	return summed, next, nil
 }
 
 // Read returns the payload of a frame that has been committed, and opens its file through fs. The caller must not change it.
@@ -133,25 +143,44 @@ func (d *Dir) Read(fs vfs.FS, at Address) ([]byte, error) {
 	if payload, ok := d.cache.Get(at); ok {
 		return payload, nil
 	}
-	file, err := fs.Open(d.path(at.File))
-	if errors.Is(err, os.ErrNotExist) {
-		return nil, durable.Corruptf("%s is missing", at.File)
-	} else if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
+	var frame Frame
+	err := d.use(fs, at, func(file io.ReaderAt, size int64) (err error) {
+		frame, _, err = ReadFrame(file, size, at.Offset)
+		return err
+	})
 	if err != nil {
 		return nil, err
-	}
-	frame, _, err := ReadFrame(file, info.Size(), at.Offset)
-	if err != nil {
-		return nil, fmt.Errorf("%s, at byte %d: %w", at.File, at.Offset, err)
 	}
 	if len(frame.Payload) <= mostCachedBytes {
 		d.cache.Add(at, frame.Payload)
 	}
 	return frame.Payload, nil
+}
+
+// Check holds a frame on the disk to its checksum.
+func (d *Dir) Check(fs vfs.FS, at Address) error {
+	return d.use(fs, at, func(file io.ReaderAt, size int64) error {
+		_, _, err := readSummed(file, size, at.Offset)
+		return err
+	})
+}
+
+func (d *Dir) use(fs vfs.FS, at Address, read func(file io.ReaderAt, size int64) error) error {
+	file, err := fs.Open(d.path(at.File))
+	if errors.Is(err, os.ErrNotExist) {
+		return durable.Corruptf("%s is missing", at.File)
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if err := read(file, info.Size()); err != nil {
+		return fmt.Errorf("%s, at byte %d: %w", at.File, at.Offset, err)
+	}
+	return nil
 }
 
 // Forget drops the frames that readers share.

@@ -13,14 +13,14 @@ type filter []atomic.Uint64
 const (
 	keysInAWord = 4       // at which one key in 200 that is not there gets past
 	layerKeys   = 1 << 17 // about as many as a busy network saves at once
-	mostKeys    = 1 << 24 // on a disk that has a filter, of up to 4 bytes a key
+	mostWords   = 1 << 25 // 256 MB, which 67 million keys call for. With more, more that are not there get past.
 )
 
 var filterSeed = maphash.MakeSeed()
 
 func hashOf(key []byte) uint64 { return maphash.Bytes(filterSeed, key) }
 
-func newFilter(keys int) filter { return make(filter, keys/keysInAWord) }
+func newFilter(keys int) filter { return make(filter, min(keys/keysInAWord, mostWords)) }
 
 func (f filter) place(hash uint64) (_ *atomic.Uint64, bits uint64) {
 	return &f[(hash>>32)*uint64(len(f))>>32], 1<<(hash%64) | 1<<(hash>>6%64) | 1<<(hash>>12%64) | 1<<(hash>>18%64)
@@ -40,13 +40,13 @@ func (f filter) mayHave(hash uint64) bool {
 //
 // Invariant: it has each key before the disk does, but for those of the bulky tables.
 type diskFilter struct {
-	filter     // nil if the disk has too many
-	room   int // keys that may be saved before it is made again
+	filter
+	room int // keys that may be saved before it is made again
 }
 
 func (d *disk) mayHave(key []byte) bool {
 	f := d.keys.Load()
-	return f == nil || f.filter == nil || f.mayHave(hashOf(key)) || bytes.Compare(key, firstBulky) >= 0
+	return f == nil || f.mayHave(hashOf(key)) || bytes.Compare(key, firstBulky) >= 0
 }
 
 // expect must hear of each row that is about to be saved.
@@ -55,9 +55,7 @@ func (d *disk) expect(r row) {
 	if f == nil || r.value == nil {
 		return
 	}
-	if f.filter == nil {
-		f.room--
-	} else if !d.mayHave(r.key) {
+	if !d.mayHave(r.key) {
 		f.room--
 		f.add(hashOf(r.key))
 	}
@@ -68,24 +66,26 @@ func (d *disk) refilter() error {
 	if f := d.keys.Load(); f != nil && f.room > 0 {
 		return nil
 	}
+	keys := 0 // They are counted first, since their hashes would take four times the filter's memory.
+	if err := d.eachSmallKey(func([]byte) { keys++ }); err != nil {
+		return err
+	}
+	f := &diskFilter{room: max(keys, layerKeys)}
+	f.filter = newFilter(keys + f.room)
+	if err := d.eachSmallKey(func(key []byte) { f.add(hashOf(key)) }); err != nil {
+		return err
+	}
+	d.keys.Store(f)
+	return nil
+}
+
+func (d *disk) eachSmallKey(visit func(key []byte)) error {
 	it, err := d.iterate(d.db, firstKey, firstBulky)
 	if err != nil {
 		return err
 	}
-	var hashes []uint64
-	for more := it.First(); more && len(hashes) <= mostKeys; more = it.Next() {
-		hashes = append(hashes, hashOf(it.Key()))
+	for more := it.First(); more; more = it.Next() {
+		visit(it.Key())
 	}
-	if err := it.Close(); err != nil {
-		return err
-	}
-	f := &diskFilter{room: max(len(hashes), layerKeys)}
-	if len(hashes) <= mostKeys {
-		f.filter = newFilter(len(hashes) + f.room)
-		for _, hash := range hashes {
-			f.add(hash)
-		}
-	}
-	d.keys.Store(f)
-	return nil
+	return it.Close()
 }

@@ -3,7 +3,9 @@ package shelf
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -26,6 +28,9 @@ type Layer struct {
 // rowBytes is the memory that a row takes beside its key and value.
 const rowBytes = 120
 
+// batchRowBytes is the most that it takes beside those in a batch: a kind, two lengths and a checksum.
+const batchRowBytes = 1 + 2*binary.MaxVarintLen32 + checksumBytes
+
 func newLayer() *Layer {
 	l := &Layer{summed: make(chan struct{})}
 	l.order.begin(&l.rowSet)
@@ -33,12 +38,14 @@ func newLayer() *Layer {
 }
 
 func (l *Layer) set(key, value []byte) {
-	r, isNew := l.place(key)
-	if isNew {
-		l.bytes += uint64(rowBytes + len(key))
-		l.order.expect(l.entry(len(l.rows) - 1))
+	hash := hashOf(key)
+	if r := l.find(key, hash); r != nil {
+		l.bytes, r.value = l.bytes+uint64(len(value))-uint64(len(r.value)), value
+		return
 	}
-	l.bytes, r.value = l.bytes+uint64(len(value))-uint64(len(r.value)), value
+	l.add(key, value, hash)
+	l.bytes += uint64(rowBytes + len(key) + len(value))
+	l.order.expect(l.entry(len(l.rows) - 1))
 }
 
 func find(layers []*Layer, key []byte) (value []byte, changed bool) {
@@ -56,7 +63,9 @@ func (s *Shelf) Cut(height uint64) *Layer {
 	s.relaying.Lock()
 	defer s.relaying.Unlock()
 	layers := *s.layers.Load()
-	s.layers.Store(new(slices.Concat([]*Layer{newLayer()}, layers)))
+	next := newLayer()
+	next.resize(layers[0].Rows()) // It will probably be as large, and the hall would stand still each time that it grew.
+	s.layers.Store(new(slices.Concat([]*Layer{next}, layers)))
 	l, below, before := layers[0], layers[1:], s.mark.Load()
 	s.users.Go(func() {
 		defer close(l.summed)
@@ -72,21 +81,48 @@ func (s *Shelf) Cut(height uint64) *Layer {
 	return l
 }
 
+// A shelf that is too large for the system's cache has many reads under way while it is summed: one for each so many bytes.
+const bytesForASummer, mostSummers = 512 << 20, 16
+
 // sumUp takes out of the sum each row that a layer replaces, and puts in its own.
 func (s *Shelf) sumUp(l *Layer, below []*Layer) error {
+	return s.sumUpBy(int(min(1+l.mark.Bytes/bytesForASummer, mostSummers)), l, below)
+}
+
+// sumUpBy deals out short runs of rows, since the slow ones lie together.
+func (s *Shelf) sumUpBy(summers int, l *Layer, below []*Layer) error {
+	const runRows = 1024
+	changes, errs := make([]mark, summers), make([]error, summers)
+	var all sync.WaitGroup
+	for i := range summers {
+		all.Go(func() {
+			for from := i * runRows; from < len(l.sorted) && errs[i] == nil; from += summers * runRows {
+				errs[i] = s.sumRun(&changes[i], l, l.sorted[from:min(from+runRows, len(l.sorted))], below)
+			}
+		})
+	}
+	all.Wait()
+	for i := range changes {
+		l.mark.Bytes += changes[i].Bytes
+		l.mark.Sum.Join(&changes[i].Sum)
+	}
+	return cmp.Or(errs...)
+}
+
+func (s *Shelf) sumRun(change *mark, l *Layer, run []entry, below []*Layer) error {
 	it, err := s.iterate(s.db, firstKey, nil)
 	if err != nil {
 		return err
 	}
-	for i := 0; i < len(l.sorted) && err == nil; i++ {
-		r := l.rows[l.sorted[i].place]
+	for i := 0; i < len(run) && err == nil; i++ {
+		r := l.rows[run[i].place]
 		old, changed := find(below, r.key)
 		if !changed && s.mayHave(r.key) {
 			old, err = seek(it, r.key)
 		}
 		if !bytes.Equal(old, r.value) {
-			l.mark.remove(row{r.key, old})
-			l.mark.add(r)
+			change.remove(row{r.key, old})
+			change.add(r)
 		}
 	}
 	return cmp.Or(err, it.Close())
@@ -118,9 +154,9 @@ func (s *Shelf) Save(l *Layer) error {
 	layers = layers[slices.Index(layers, l):]
 	var size uint64
 	for _, saved := range layers {
-		size += saved.bytes
+		size += saved.bytes - uint64(saved.Rows())*(rowBytes-batchRowBytes)
 	}
-	batch := s.db.NewBatchWithSize(int(size))
+	batch := s.db.NewBatchWithSize(int(size) + markBytes)
 	defer batch.Close()
 	for i, saved := range layers {
 		for _, e := range saved.sorted {

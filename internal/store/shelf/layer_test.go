@@ -60,3 +60,24 @@ func TestTheFilterMissesNoKeyAsTheShelfOutgrowsIt(t *testing.T) {
 		t.Errorf("%d absent keys reach the disk", passed)
 	}
 }
+
+func TestALayerHasOneSumHoweverManyWorkOnIt(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	key := func(i int) []byte { return binary.BigEndian.AppendUint32([]byte("aa"), uint32(i)) }
+	for i := range 5000 {
+		s.Put(key(i), []byte{1, 2, 3})
+	}
+	must(t, s.Save(s.Cut(1)))
+	for i := range 4000 {
+		s.Delete(key(i))
+		s.Put(key(i+4500), []byte{2})
+	}
+	l := s.Cut(2)
+	want, err := l.Summary()
+	must(t, err)
+	l.mark = *s.mark.Load()
+	must(t, s.sumUpBy(3, l, nil))
+	if got := l.mark.summary(); got != want {
+		t.Errorf("%v, and not %v", got, want)
+	}
+}

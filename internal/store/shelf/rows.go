@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 )
 
@@ -10,13 +11,13 @@ import (
 type rowSet struct {
 	rows  []row
 	slots []slot // a power of two, and at most half full; a key is in the first from its hash on that no other took before
-	keys  []byte // room for the next ones, which the collector then need not trace one by one
+	room  []byte // for the next keys and small values, which the collector then need not trace one by one
 }
 
 // A slot has the low bits of a key's hash, and its place among the rows from 1; or it is zero.
 type slot struct{ hash, place uint32 }
 
-const leastSlots, keyRoom = 1 << 10, 16 << 10
+const leastSlots, roomBytes, smallValue = 1 << 10, 32 << 10, 256
 
 // find returns a key's row, or nil. That is good until another is added.
 func (t *rowSet) find(key []byte, hash uint64) *row {
@@ -29,22 +30,26 @@ func (t *rowSet) find(key []byte, hash uint64) *row {
 	return nil
 }
 
-// place is [rowSet.find], but adds a last row for a key that has none.
-func (t *rowSet) place(key []byte) (_ *row, isNew bool) {
-	hash := hashOf(key)
-	if r := t.find(key, hash); r != nil {
-		return r, false
-	}
+// add makes a last row, for a key that has none.
+func (t *rowSet) add(key, value []byte, hash uint64) {
 	if 2*len(t.rows) >= len(t.slots) {
-		t.grow()
+		t.resize(len(t.slots))
 	}
-	if len(key) > cap(t.keys) {
-		t.keys = make([]byte, 0, max(keyRoom, len(key)))
+	key = t.own(key)
+	if len(value) > 0 && len(value) <= smallValue {
+		value = t.own(value)
 	}
-	own := append(t.keys, key...)
-	t.keys, t.rows = own[len(own):], append(t.rows, row{key: slices.Clip(own)})
+	t.rows = append(t.rows, row{key, value})
 	t.fill(slot{uint32(hash), uint32(len(t.rows))})
-	return &t.rows[len(t.rows)-1], true
+}
+
+func (t *rowSet) own(given []byte) []byte {
+	if len(given) > cap(t.room) {
+		t.room = make([]byte, 0, max(roomBytes, len(given)))
+	}
+	own := append(t.room, given...)
+	t.room = own[len(own):]
+	return slices.Clip(own)
 }
 
 func (t *rowSet) fill(s slot) {
@@ -55,10 +60,11 @@ func (t *rowSet) fill(s slot) {
 	t.slots[i&mask] = s
 }
 
-func (t *rowSet) grow() {
+// resize makes room for at least so many rows.
+func (t *rowSet) resize(rows int) {
 	old := t.slots
-	t.slots = make([]slot, max(2*len(old), leastSlots))
-	t.rows = slices.Grow(t.rows, len(t.slots)/2-len(t.rows))
+	t.slots = make([]slot, 1<<bits.Len(uint(max(2*rows, leastSlots)-1)))
+	t.rows = slices.Grow(t.rows, rows-len(t.rows))
 	for _, s := range old {
 		if s.place != 0 {
 			t.fill(s)

@@ -24,6 +24,9 @@ type mark struct {
 	Sum    lthash.Sum
 }
 
+// markBytes is more than a mark takes in a batch, with the batch's head.
+const markBytes = len(lthash.Sum{}) + 128
+
 func (m *mark) summary() Summary {
 	if m.Sum == (lthash.Sum{}) {
 		return Summary{Bytes: m.Bytes}

@@ -258,3 +258,26 @@ def test_a_one_off_question_is_one_call(dev: Any, hall: Tallyhall) -> None:
     swapped = tallyhall.pin(sources[0], b"")
     assert swapped.endswith("#sha256=e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855")
     assert hall.decide_one_off("swapped", question=question, sources=[swapped], answer="bool").outcome == "unresolved"
+
+
+def test_an_unresolved_claim_is_retried_and_ruled_on(dev: Any, hall: Tallyhall) -> None:
+    key, public_key = tallyhall.generate_key()
+    hall.enrol("surveyor", public_key, allowance=0)
+    terms = policy(dev, "surveyed")
+    terms["params"]["sites"] = [f"{site}/nothing-here" for site in dev["sites"]]
+    hall.create("port_closure", [terms])
+    hall.move("surveyed", "surveyed", {"adjuster": "surveyor"})
+    claim = hall.decide("surveyed", "surveyed", metadata={"n": 12345678901234567890})
+    retry = hall.wait(hall.retry(claim.id).id)
+    assert (retry.key, retry.metadata, retry.outcome) == (f"{claim.id}/retry", claim.metadata, "unresolved")
+
+    with connect(dev, app="surveyor", key=key) as surveyor:
+        assert [q["id"] for q in surveyor.questions(to_rule=True)] == [retry.id, claim.id]
+        facts = {"closed": True, "began": "2025-06-01", "hours": 53}
+        ruling = hall.wait(surveyor.adjust(claim.id, facts, reason="From the port's log.").id)
+        assert (ruling.paid, ruling.note, ruling.metadata) == (1000, "adjusted", claim.metadata)
+        assert surveyor.adjust(claim.id, facts, reason="From the port's log.").id == hall.adjustment(claim.id)["ruling"]
+        hall.move("surveyed", "dated", {"loss": {"claim": claim.id, "began": "2025-06-01"}})
+        assert hall.wait(surveyor.adjust(claim.id, facts).id).paid == 0
+    with pytest.raises(RefusedError, match="adjuster's ruling"):
+        hall.retry(ruling.id)

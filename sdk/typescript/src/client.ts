@@ -93,6 +93,40 @@ export class Tallyhall extends Office {
   }
 
   /**
+   * Asks an unresolved claim again, and returns the new question. It asks nothing twice, so after any error call it again.
+   * It is refused with the code `conflict` if a new question could be paid twice, or would not be the same claim.
+   */
+  async retry(id: string, options?: CallOptions): Promise<Acknowledged> {
+    const believe = ({ questions }: { questions: Row[] }) => questions;
+    const call = { ...this.#session.reading(`/v1/questions/${part(id)}/retry`), believe, word: inFull };
+    const rows = await this.#session.nodes.anywhere(call, this.#session.signal(options));
+    for (const earlier of rows.slice(0, -1)) await this.ask(earlier, options);
+    return this.ask(rows.at(-1)!, options);
+  }
+
+  /**
+   * Rules on an unresolved claim, as its policy's adjuster. The answer has the facts, as a result would show them, and the policy
+   * works out the sum. It returns a new question, which both sides can appeal. After any error, call it again.
+   */
+  async adjust(
+    id: string,
+    answer: Record<string, unknown>,
+    options?: CallOptions & { reason?: string },
+  ): Promise<Acknowledged> {
+    const [claim, { signed }] = await Promise.all([this.get(id, options), this.adjustment(id, options)]);
+    const args = claim.args as { "@ruling"?: { asked_at: string } };
+    const ruling = { claim: id, asked_at: args["@ruling"]?.asked_at ?? claim.asked_at, answer };
+    const row = {
+      contract: claim.contract,
+      key: `${id}/${signed ? "dated-ruling" : "ruling"}`,
+      args: { ...args, "@ruling": ruling },
+      metadata: claim.metadata as Row["metadata"],
+      links: claim.links ?? undefined,
+    };
+    return this.ask({ ...row, statement: options?.reason }, options);
+  }
+
+  /**
    * Asks for an accepted outcome to be heard again. Each appeal needs a key of its own.
    * The validators read the sources afresh, and the links too; the reason is only for people.
    *
@@ -200,6 +234,11 @@ export class Tallyhall extends Office {
 
   record(id: string, options?: CallOptions): Promise<api.VoteRecord> {
     return this.#session.read(`/v1/questions/${part(id)}/record`, options);
+  }
+
+  /** Says whether a claim can be ruled on, and for what time a ruled loss counts. */
+  adjustment(id: string, options?: CallOptions): Promise<api.Adjustment> {
+    return this.#session.read(`/v1/questions/${part(id)}/adjustment`, options);
   }
 
   /** Lists open questions and then ended ones, each newest first. */

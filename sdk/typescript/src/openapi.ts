@@ -703,6 +703,26 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/questions/{id}/adjustment": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Read where a claim stands with its policy's adjuster
+         * @description An adjuster rules by asking a question on the claim's contract. That has the claim's own args, and beside them `"@ruling": {"claim": ID, "asked_at": TIME, "answer": {…}}`, where the time is the claim's. Its key needs the scopes `ask` and `manage`. docs/ADJUSTERS.md has the rules.
+         */
+        get: operations["get-adjustment"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/questions/{id}/appeals": {
         parameters: {
             query?: never;
@@ -777,6 +797,26 @@ export interface paths {
          * @description Shows every round: its leader, proposal, evidence, seats, commitments, reveals and verdict. The record of an open question is one node's word.
          */
         get: operations["get-record"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/v1/questions/{id}/retry": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /**
+         * Read what to ask, to retry an unresolved claim
+         * @description Gives the questions that retry a claim whose outcome is `unresolved`, and changes nothing. Ask each as it is given, in order. It gets 409 if a new question could be paid twice, or would not be the same claim. A node's word decides what you then sign, so the SDKs take it from over a third of the nodes.
+         */
+        get: operations["plan-retry"];
         put?: never;
         post?: never;
         delete?: never;
@@ -1129,6 +1169,23 @@ export interface components {
         Acknowledgement: {
             receipt: components["schemas"]["Receipt"];
         };
+        Adjustment: {
+            /** @description The policy's, if it has one. */
+            adjuster?: string;
+            /** @description The claim ended unresolved, and can have a ruling once the policy has an adjuster. */
+            awaits_ruling: boolean;
+            /**
+             * Format: date-time
+             * @description A ruled loss counts as having begun at any time from this one to began_until.
+             */
+            began_from?: string;
+            /** Format: date-time */
+            began_until?: string;
+            /** @description The id of its ruling, if it has had one. */
+            ruling?: string;
+            /** @description Both sides have signed that date. */
+            signed?: boolean;
+        };
         Amendment: {
             /** @description In place of until: the last day of cover in the policy's zone, or a time from now such as +30d. With no zone, a date is its first moment in UTC. */
             ends?: string | null;
@@ -1312,7 +1369,15 @@ export interface components {
             /** @description As for creating them: up to 256 KiB. */
             contracts: unknown[] | null;
         };
+        CitingSeat: {
+            /** Format: int64 */
+            hearing: number;
+            /** Format: int64 */
+            validator: number;
+        };
         Contract: {
+            /** @description The application that may rule on its unresolved claims. */
+            adjuster?: string;
             appellants?: string[] | null;
             askers?: string[] | null;
             /** @description From its first start to its latest end. */
@@ -1402,6 +1467,8 @@ export interface components {
             contracts: components["schemas"]["Policy"][];
         };
         CreateOneInputBody: {
+            /** @description An application on neither side, which may read the policy and rule on its unresolved claims. */
+            adjuster?: string | null;
             /** @description Other applications that may only appeal. */
             appellants?: string[] | null;
             /** @description Other applications that may ask and appeal. */
@@ -1419,6 +1486,14 @@ export interface components {
             public?: boolean | null;
             template: string;
             watch?: components["schemas"]["Schedule"];
+        };
+        Declaration: {
+            /** Format: int64 */
+            height: number;
+            /** Format: int64 */
+            made_ms: number;
+            /** @description Empty if it is not known. */
+            model: string;
         };
         Dissent: {
             /** Format: date-time */
@@ -1447,6 +1522,8 @@ export interface components {
             /** @description The hearings that those bytes name by their digests, joined. */
             encoded_hearings?: string;
             format: string;
+            /** @description What each validator had said of its model, by the time that the question ended. */
+            models?: components["schemas"]["Models"][] | null;
             record: components["schemas"]["Record"];
             result: components["schemas"]["Question"];
             /** @description The validators of each epoch that its draws were in. */
@@ -1456,6 +1533,8 @@ export interface components {
             /** @description YAML. */
             template_source: string;
             terms: components["schemas"]["Terms"];
+            /** @description For a payout or an appeal: the prompts and the pages behind its passages. */
+            transcripts?: components["schemas"]["Transcript"][] | null;
         };
         Draw: {
             /**
@@ -1647,7 +1726,7 @@ export interface components {
              */
             award: number;
             /**
-             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, or an appeal of another claim refuted its report after its last review. Only results of rules 4 have beginning_in_doubt, which is now a note.
+             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, or an appeal of another claim refuted its report after its last review, or the loss that an adjuster ruled on. Only results of rules 4 have beginning_in_doubt, which is now a note.
              * @enum {string}
              */
             cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "beginning_in_doubt" | "refuted";
@@ -1671,7 +1750,7 @@ export interface components {
             links?: string[] | null;
             /** @description As it was sent. */
             metadata?: unknown;
-            /** @description Codes for why the sum differs from what the answer alone suggests, such as already_paid, joined by commas. */
+            /** @description Codes for why the sum differs from what the answer alone suggests, such as already_paid, joined by commas. With adjusted, the answer is an adjuster's word. */
             note?: string;
             /** @description While it is open, in the reply to a read that has a challenge. It covers all but rounds, tokens, parked and waits_behind. */
             open_proof?: components["schemas"]["OpenProof"];
@@ -1790,10 +1869,10 @@ export interface components {
             /** @description It passed a bar that a third of liars reach only with the contract's risk. */
             sure?: boolean;
             /**
-             * @description split: honest validators were on both sides. short: no bar was reached. repeated: no bar was reached, so the same draw read again.
+             * @description adjusted: an adjuster gave the answer, and no seat was called. split: honest validators were on both sides. short: no bar was reached. repeated: no bar was reached, so the same draw read again.
              * @enum {string}
              */
-            verdict: "open" | "passed" | "split" | "short" | "repeated";
+            verdict: "open" | "passed" | "split" | "short" | "repeated" | "adjusted";
         };
         Hold: {
             /**
@@ -1852,6 +1931,15 @@ export interface components {
              */
             patience_s: number;
         };
+        LossDate: {
+            /**
+             * @description A time in RFC 3339, or a day.
+             * @example 2027-01-04T06:00:00Z
+             */
+            began: string;
+            /** @description The id of the unresolved claim. */
+            claim: string;
+        };
         Matches: {
             contracts: string[] | null;
             /** @description Some were left out. */
@@ -1862,6 +1950,12 @@ export interface components {
             family: string;
             gone?: boolean;
             operator: string;
+        };
+        Models: {
+            /** @description Its last two changes of model, newest first. */
+            declared: components["schemas"]["Declaration"][] | null;
+            /** Format: int64 */
+            validator: number;
         };
         Moment: {
             /**
@@ -1878,6 +1972,8 @@ export interface components {
             time: string;
         };
         Move: {
+            /** @description The policy's new adjuster, or an empty name for none. It goes with nothing else, and needs the consent of any claimants. */
+            adjuster?: string | null;
             /**
              * @description Which edition judges the incidents that began before the move. offer, the default: either, as whoever asks chooses. keep: the old one. replace: the new one.
              * @enum {string|null}
@@ -1885,6 +1981,8 @@ export interface components {
             earlier?: "offer" | "keep" | "replace" | null;
             /** @description A new public key for the policy's holder. It goes with no template, params or earlier, and always needs consent. */
             holder?: string | null;
+            /** @description When the loss behind an unresolved claim began, for its adjuster. It goes with nothing else, and needs the consent of any claimants. */
+            loss?: components["schemas"]["LossDate"];
             /** @description Those that change. One that an amendment could change applies from now on, unless earlier is replace. */
             params?: unknown;
             /** @description If the move needs the claimant's consent, wait for that. Otherwise such a move is refused. */
@@ -2127,6 +2225,8 @@ export interface components {
             until: string;
         };
         Policy: {
+            /** @description An application on neither side, which may read the policy and rule on its unresolved claims. */
+            adjuster?: string | null;
             /** @description Other applications that may only appeal. */
             appellants?: string[] | null;
             /** @description Other applications that may ask and appeal. */
@@ -2251,7 +2351,7 @@ export interface components {
              */
             award: number;
             /**
-             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, or an appeal of another claim refuted its report after its last review. Only results of rules 4 have beginning_in_doubt, which is now a note.
+             * @description Why it is undetermined: validators disagreed, the contract itself failed, a fault outlasted its patience, the policy needs a move, or an appeal of another claim refuted its report after its last review, or the loss that an adjuster ruled on. Only results of rules 4 have beginning_in_doubt, which is now a note.
              * @enum {string}
              */
             cause?: "disagreement" | "contract_failed" | "fault" | "needs_move" | "beginning_in_doubt" | "refuted";
@@ -2275,7 +2375,7 @@ export interface components {
             links?: string[] | null;
             /** @description As it was sent. */
             metadata?: unknown;
-            /** @description Codes for why the sum differs from what the answer alone suggests, such as already_paid, joined by commas. */
+            /** @description Codes for why the sum differs from what the answer alone suggests, such as already_paid, joined by commas. With adjusted, the answer is an adjuster's word. */
             note?: string;
             /** @description While it is open, in the reply to a read that has a challenge. It covers all but rounds, tokens, parked and waits_behind. */
             open_proof?: components["schemas"]["OpenProof"];
@@ -2475,6 +2575,10 @@ export interface components {
             /** @description The id of the event to start again after. 0 sends them all, and now skips those that wait. */
             after: string;
         };
+        RetryPlan: {
+            /** @description Ask them in this order. The last is the retry. One before it puts the claim to the edition that it was first asked under. */
+            questions: components["schemas"]["Row"][];
+        };
         Revision: {
             /**
              * Format: date-time
@@ -2513,6 +2617,8 @@ export interface components {
             /** @description The question that was named, now. */
             may_appeal: boolean;
             may_ask: boolean;
+            /** @description The reader is the policy's adjuster. */
+            may_rule?: boolean;
             /**
              * @description Absent for one who is no party.
              * @enum {string}
@@ -2588,12 +2694,21 @@ export interface components {
             /** @description Its answer is equivalent to the one under appeal. */
             upholds?: boolean;
             /**
-             * @description split: honest validators were on both sides. short: no bar was reached. repeated: no bar was reached, so the same draw read again.
+             * @description adjusted: an adjuster gave the answer, and no seat was called. split: honest validators were on both sides. short: no bar was reached. repeated: no bar was reached, so the same draw read again.
              * @enum {string}
              */
-            verdict: "open" | "passed" | "split" | "short" | "repeated";
+            verdict: "open" | "passed" | "split" | "short" | "repeated" | "adjusted";
             /** @description Hearings by the same draw, on text that only a model can compare. */
             wordings?: components["schemas"]["Hearing"][] | null;
+        };
+        Row: {
+            args: unknown;
+            contract: string;
+            /** @description Its idempotency key. */
+            key: string;
+            links?: string[] | null;
+            metadata?: unknown;
+            statement?: string;
         };
         RowResult: {
             /** @description Otherwise. After a 429 or a 503, send the row again. */
@@ -2636,6 +2751,8 @@ export interface components {
              * @description The height at which its commitment reached the log.
              */
             committed?: number;
+            /** @description Only in an export: the model that its validator had named when it committed. */
+            model?: string;
             /**
              * Format: int64
              * @description The height at which it did.
@@ -2648,6 +2765,24 @@ export interface components {
             validator: number;
             /** @description Its answer, packed as the commitment binds it. On wordings, a bit for each text. */
             vote?: string;
+        };
+        Shown: {
+            /** @description What the model was told before each page. Absent if no model read any. */
+            instructions?: string;
+            pages: components["schemas"]["ShownPage"][] | null;
+        };
+        ShownPage: {
+            /** @description What the model was told about the page. */
+            note?: string;
+            question?: string;
+            text?: string;
+            /** @description After redirects. */
+            url: string;
+            /**
+             * @description Why there is no text. key: the validator has a key for that site. length: the pages together were too long.
+             * @enum {string}
+             */
+            withheld?: "key" | "length";
         };
         SignedRow: {
             args: unknown;
@@ -2796,6 +2931,8 @@ export interface components {
         Template: {
             /** @description Its promise, in its author's words. */
             about?: string;
+            /** @description The fields of its answer, which an adjuster fills in. */
+            answer?: components["schemas"]["Arg"][] | null;
             /** @description What a question on it may bring. */
             args?: components["schemas"]["Arg"][] | null;
             /** @description What a site can carry on this network, in words. */
@@ -2893,6 +3030,12 @@ export interface components {
             tokens: components["schemas"]["Tokens"];
             /** Format: int64 */
             undetermined: number;
+        };
+        Transcript: {
+            cited_by: components["schemas"]["CitingSeat"][] | null;
+            digest: string;
+            /** @description Absent if no validator that keeps it could give it. */
+            shown?: components["schemas"]["Shown"];
         };
         Validator: {
             /** @description It is off the log, or well behind. */
@@ -3079,7 +3222,7 @@ export interface components {
                 "application/problem+json": components["schemas"]["Problem"];
             };
         };
-        /** @description `conflict`: the name is taken by something different, or your webhooks have changed since that `serial`. `idempotency_key_reused`: the key was used with another body. `text_erased`: this request was taken under the key, but its words have been erased and cannot be compared. `not_appealable`: it is too early or too late, or this side has no appeal left. `answer_changed`: the answer that an appeal names has been overturned. `not_ended`: the question is still open. */
+        /** @description `conflict`: the name is taken by something different, the claim cannot be retried or ruled on, or your webhooks have changed since that `serial`. `idempotency_key_reused`: the key was used with another body. `text_erased`: this request was taken under the key, but its words have been erased and cannot be compared. `not_appealable`: it is too early or too late, or this side has no appeal left. `answer_changed`: the answer that an appeal names has been overturned. `not_ended`: the question is still open. */
         Conflict: {
             headers: {
                 [name: string]: unknown;
@@ -3714,7 +3857,7 @@ export interface operations {
                 limit?: number;
                 /** @description Only those on contracts made from this. */
                 template?: string;
-                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. Naming an application makes a list of ended questions quick, however many others the network has. */
+                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. */
                 owner?: string;
                 /** @description Only those that this application or holder asked. */
                 app?: string;
@@ -3730,7 +3873,7 @@ export interface operations {
                 except_owners?: string;
                 /** @description None that this application or holder asked. */
                 except_app?: string;
-                /** @description Without an owner or a contract: also those on any contract that names you, as its holder, an asker or an appellant. Anyone can make one that does. */
+                /** @description Without an owner or a contract: also those on any contract that names you, as its holder, an asker, an appellant or its adjuster. Anyone can make one that does. */
                 named?: boolean;
                 /** @description Only those in dispute now. */
                 disputed?: boolean;
@@ -3738,8 +3881,10 @@ export interface operations {
                 parked?: boolean;
                 /** @description Only those that have paid something. */
                 paid?: boolean;
-                /** @description Only the unresolved claims that neither you nor their asker has asked again under the key ID/retry. */
+                /** @description Only the unresolved claims that neither you nor their asker has asked again under the key ID/retry, and that have had no ruling. */
                 to_retry?: boolean;
+                /** @description Only the unresolved claims that await the ruling of their policy's adjuster. It implies named. */
+                to_rule?: boolean;
                 /** @description Only those asked at or after this time, in RFC 3339. */
                 asked_after?: string;
                 /** @description Only those asked before this time. */
@@ -4433,7 +4578,7 @@ export interface operations {
                 limit?: number;
                 /** @description Only those on contracts made from this. */
                 template?: string;
-                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. Naming an application makes a list of ended questions quick, however many others the network has. */
+                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. */
                 owner?: string;
                 /** @description Only those that this application or holder asked. */
                 app?: string;
@@ -4449,7 +4594,7 @@ export interface operations {
                 except_owners?: string;
                 /** @description None that this application or holder asked. */
                 except_app?: string;
-                /** @description Without an owner or a contract: also those on any contract that names you, as its holder, an asker or an appellant. Anyone can make one that does. */
+                /** @description Without an owner or a contract: also those on any contract that names you, as its holder, an asker, an appellant or its adjuster. Anyone can make one that does. */
                 named?: boolean;
                 /** @description Only those in dispute now. */
                 disputed?: boolean;
@@ -4457,8 +4602,10 @@ export interface operations {
                 parked?: boolean;
                 /** @description Only those that have paid something. */
                 paid?: boolean;
-                /** @description Only the unresolved claims that neither you nor their asker has asked again under the key ID/retry. */
+                /** @description Only the unresolved claims that neither you nor their asker has asked again under the key ID/retry, and that have had no ruling. */
                 to_retry?: boolean;
+                /** @description Only the unresolved claims that await the ruling of their policy's adjuster. It implies named. */
+                to_rule?: boolean;
                 /** @description Only those asked at or after this time, in RFC 3339. */
                 asked_after?: string;
                 /** @description Only those asked before this time. */
@@ -4541,7 +4688,7 @@ export interface operations {
             query?: {
                 /** @description Only those on contracts made from this. */
                 template?: string;
-                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. Naming an application makes a list of ended questions quick, however many others the network has. */
+                /** @description Only those on this application's contracts, or * for all that you may read. Without it or a contract, you get those on your own contracts and those that you asked. */
                 owner?: string;
                 /** @description Only those that this application or holder asked. */
                 app?: string;
@@ -4557,7 +4704,7 @@ export interface operations {
                 except_owners?: string;
                 /** @description None that this application or holder asked. */
                 except_app?: string;
-                /** @description Without an owner or a contract: also those on any contract that names you, as its holder, an asker or an appellant. Anyone can make one that does. */
+                /** @description Without an owner or a contract: also those on any contract that names you, as its holder, an asker, an appellant or its adjuster. Anyone can make one that does. */
                 named?: boolean;
                 /** @description Only those in dispute now. */
                 disputed?: boolean;
@@ -4565,8 +4712,10 @@ export interface operations {
                 parked?: boolean;
                 /** @description Only those that have paid something. */
                 paid?: boolean;
-                /** @description Only the unresolved claims that neither you nor their asker has asked again under the key ID/retry. */
+                /** @description Only the unresolved claims that neither you nor their asker has asked again under the key ID/retry, and that have had no ruling. */
                 to_retry?: boolean;
+                /** @description Only the unresolved claims that await the ruling of their policy's adjuster. It implies named. */
+                to_rule?: boolean;
                 /** @description Only those asked at or after this time, in RFC 3339. */
                 asked_after?: string;
                 /** @description Only those asked before this time. */
@@ -4632,6 +4781,34 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Question"];
+                };
+            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "get-adjustment": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                /** @description The question. */
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Adjustment"];
                 };
             };
             401: components["responses"]["Unauthorized"];
@@ -4774,6 +4951,35 @@ export interface operations {
             403: components["responses"]["Forbidden"];
             404: components["responses"]["NotFound"];
             410: components["responses"]["Gone"];
+            422: components["responses"]["UnprocessableEntity"];
+            503: components["responses"]["ServiceUnavailable"];
+        };
+    };
+    "plan-retry": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path: {
+                /** @description The question. */
+                id: string;
+            };
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description OK */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["RetryPlan"];
+                };
+            };
+            401: components["responses"]["Unauthorized"];
+            403: components["responses"]["Forbidden"];
+            404: components["responses"]["NotFound"];
+            409: components["responses"]["Conflict"];
             422: components["responses"]["UnprocessableEntity"];
             503: components["responses"]["ServiceUnavailable"];
         };

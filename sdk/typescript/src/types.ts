@@ -5,6 +5,7 @@ import type { components, operations } from "./openapi.js";
 type Schemas = components["schemas"];
 
 export type Account = Schemas["Account"];
+export type Adjustment = Schemas["Adjustment"];
 export type Cap = Schemas["Cap"];
 export type Spending = Schemas["Spending"];
 export type Tokens = Schemas["Tokens"];
@@ -111,7 +112,7 @@ export interface Final extends Sealed {
   ranges: Record<string, { min: number; max: number }>;
   /** For a one-off question: the passages that one validator gave, of those who agreed. */
   quotes?: Quote[];
-  /** Codes for why less is due than the answer alone suggests, joined by commas. */
+  /** Codes for why less is due than the answer alone suggests, joined by commas. With `adjusted`, the answer is an adjuster's word. */
   note: string;
   /** Empty, unless something was passed over, such as a link that could not be read. */
   reason: string;

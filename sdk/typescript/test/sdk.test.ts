@@ -493,3 +493,23 @@ test("a one-off question is one call", async () => {
   const { outcome } = await hall.decideOneOff({ key: "swapped", question, sources: [swapped], answer: "bool" });
   assert.equal(outcome, "unresolved");
 });
+
+test("an unresolved claim is retried and ruled on", async () => {
+  const own = generateKey();
+  await Tallyhall.fromDev(cluster.dir).enrol({ name: "surveyor", publicKey: own.publicKey, allowance: 0 });
+  const surveyor = new Tallyhall({ ...config, app: "surveyor", key: own.key });
+  const params = { ...terms(), sites: cluster.sites.map((site) => `${site}/nothing-here`) };
+  const contract = await insure("surveyed", { params, adjuster: "surveyor" }, "port_closure");
+  const claim = await hall.decide({ contract, key: "surveyed", metadata: { desk: "north" } });
+  const retry = await hall.wait((await hall.retry(claim.id)).id, "final");
+  assert.deepEqual([retry.key, retry.metadata, retry.outcome], [`${claim.id}/retry`, claim.metadata, "unresolved"]);
+
+  const facts = { closed: true, began: "2025-06-01", hours: 53 };
+  const rule = async () => (await surveyor.adjust(claim.id, facts, { reason: "From the port's log." })).id;
+  const ruling = await hall.wait(await rule(), "final");
+  assert.deepEqual([ruling.paid, ruling.note, ruling.metadata], [100n, "adjusted", claim.metadata]);
+  assert.equal(await rule(), (await hall.adjustment(claim.id)).ruling);
+  await hall.move(contract, "dated", { loss: { claim: claim.id, began: "2025-06-01" } });
+  assert.equal((await hall.wait(await rule(), "final")).paid, 0n);
+  await assert.rejects(hall.retry(ruling.id), { code: "conflict" });
+});

@@ -4,6 +4,9 @@
 const exactly = (key, value, context) =>
   typeof value === "number" && !key.endsWith("_ns") && !Number.isSafeInteger(value) && /^\d+$/.test(context?.source) ? BigInt(context.source) : value;
 
+// json writes such amounts back with every digit.
+export const json = value => JSON.stringify(value, (_, v) => typeof v === "bigint" ? JSON.rawJSON(String(v)) : v);
+
 // The token goes only to this node, and is forgotten when the tab is closed.
 export const session = {
   ...JSON.parse(sessionStorage.getItem("session")), // token, app and scopes

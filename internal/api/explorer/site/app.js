@@ -6,6 +6,7 @@
 import { el, patch } from "./dom.js";
 import { call, download, failedLoad, isSlow, leavePage, query as queryOf, session } from "./api.js";
 import { amended, button, empty, heading, link, sentence, tick } from "./parts.js";
+import { openConsent, openDating, openNaming } from "./agree.js";
 import { openAppeal } from "./appeal.js";
 import { openAsk } from "./ask.js";
 import { claim } from "./claim.js";
@@ -16,6 +17,7 @@ import { openTrust } from "./proof.js";
 import { queues } from "./queues.js";
 import { search } from "./search.js";
 import { signInOrOut, welcome } from "./session.js";
+import { openRetry, openRule } from "./unresolved.js";
 import { validator, validators } from "./validators.js";
 
 const refreshEvery = 2000;
@@ -134,6 +136,11 @@ const actions = {
   export: control => save(control, exportPath(route().query)),
   tab: control => { control.href = "#/" + amended(route().path || "claims", route().query, { show: control.dataset.show }); },
   ask: control => openAsk(control.dataset.policy, control.dataset.args),
+  retry: control => openRetry(control.dataset.claim),
+  rule: control => openRule(control.dataset.claim).catch(error => alert("The claim could not be read. " + sentence(error.message))),
+  adjuster: control => openNaming(control.dataset.policy),
+  date: control => openDating(control.dataset.policy, control.dataset.claim),
+  consent: control => openConsent(control.dataset.policy, control.dataset.move),
   appeal: control => openAppeal(control.dataset.claim, Number(control.dataset.overturns), Number(control.dataset.filed), control.dataset.links === "true"),
 };
 

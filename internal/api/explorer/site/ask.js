@@ -3,11 +3,10 @@ import { el, set } from "./dom.js";
 import { call, part, post, query, session, template } from "./api.js";
 import { incidentsOf } from "./cover.js";
 import { linksIn, offerLinks, onSubmit, open, safeToRepeat } from "./dialog.js";
-import { sentence, value, words } from "./parts.js";
+import { field, valuesIn } from "./form.js";
 
 const form = document.querySelector("#ask form");
 const [about, editionBox, argsBox, suggestions] = ["ask-about", "ask-edition", "ask-args", "ask-policies"].map(id => document.getElementById(id));
-const inputTypes = { int: "number", number: "number", date: "date", time: "datetime-local", url: "url" };
 const typingPause = 250;
 let shown; // the template whose fields are in the form
 let offered; // the policy and the editions that the form offers
@@ -63,30 +62,6 @@ async function loadFields() {
 
 editionBox.addEventListener("change", () => loadFields().catch(() => {}));
 
-function field(arg, given) {
-  const choices = arg.type === "bool" ? ["true", "false"] : arg.choices;
-  const control = choices ? el("select", ["", ...choices].map(c => set(el("option", { true: "yes", false: "no" }[c] ?? c), { value: c })))
-    : set(el("input"), { type: inputTypes[arg.type] ?? "text", step: ["number", "time"].includes(arg.type) && "any", autocomplete: "off", autocapitalize: "off" });
-  set(control, { name: "args." + arg.name, required: arg.required && "" });
-  if (given !== undefined) control.value = arg.type === "time" ? localTime(given) : typeof given === "object" ? JSON.stringify(given) : given;
-  const usual = arg.default !== undefined && !inputTypes[arg.type] && value(arg.default);
-  const hints = [arg.about?.replace(/\.?$/, "."), isCompound(arg) && "Write it as JSON.", !arg.required && (usual ? `Leave it empty for “${usual}”.` : "Optional.")];
-  return el("label", sentence(words(arg.name)), el("small", hints.filter(Boolean).join(" ")), control);
-}
-
-const isCompound = arg => arg.type === "list" || arg.type === "object";
-const localTime = time => new Date(Date.parse(time) - 60_000 * new Date(time).getTimezoneOffset()).toJSON()?.slice(0, -1);
-
-function typed(arg, text) {
-  if (arg.type === "time") return new Date(text).toISOString();
-  if (arg.type === "int" || arg.type === "number") return Number(text);
-  try {
-    return arg.type === "bool" || isCompound(arg) ? JSON.parse(text) : text;
-  } catch {
-    throw Object.assign(new Error(`${words(arg.name)} is not JSON.`), { status: 422 });
-  }
-}
-
 form.policy.addEventListener("input", () => {
   clearTimeout(typing);
   typing = setTimeout(async () => {
@@ -98,10 +73,7 @@ form.policy.addEventListener("input", () => {
 
 onSubmit(form, async () => {
   if (await loadFields() && shown?.args || !shown) throw Object.assign(new Error("Check this policy’s own fields, and file the claim again."), { status: 422 });
-  const args = Object.fromEntries((shown.args ?? []).flatMap(arg => {
-    const text = form.elements["args." + arg.name].value.trim();
-    return text ? [[arg.name, typed(arg, text)]] : [];
-  }));
+  const args = valuesIn(form, shown.args ?? []);
   const body = JSON.stringify({ args: { ...args, "@edition": chosenEdition() }, links: linksIn(form), statement: form.statement.value.trim() || undefined });
   const same = query({ contract: form.policy.value.trim(), key: form.key.value, app: session.app });
   const filedBefore = await call("questions?" + same).then(page => page.questions.length > 0, () => false); // A failure here must stop no claim.

@@ -11,6 +11,7 @@ const views = new Map([
   ["", ["All", {}]], ["open", ["Open", { status: "open" }]], ["paid", ["Paid", { paid: true }]],
   ["denied", ["Denied", { outcome: "denied" }]], ["unresolved", ["Unresolved", { outcome: "unresolved" }]],
   ["disputed", ["Under appeal", { disputed: true }]], ["parked", ["Parked", { parked: true }]], ["undetermined", ["No answer", { status: "undetermined" }]],
+  ["retry", ["To retry", { to_retry: true }]], ["rule", ["To rule on", { to_rule: true }]],
 ]);
 export const viewTabs = (route, query) => tabs(route, query, Object.fromEntries([...views].map(([show, [label]]) => [show, label])));
 export const viewFilter = query => views.get(query.get("show") ?? "")?.[1];

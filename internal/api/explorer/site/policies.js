@@ -1,6 +1,7 @@
 // Policies, which the API calls contracts, and their watches.
 import { el } from "./dom.js";
 import { call, part, query as queryOf, session, template, untilLeft } from "./api.js";
+import { awaitedConsent } from "./agree.js";
 import { countedAt, fill, ownApp, paidIn, totals, viewFilter, viewTabs } from "./claims.js";
 import { booked, history, inForce, lastMoment, period, proposal, start } from "./cover.js";
 import { badge, button, card, claimLink, count, date, day, empty, faint, fields, figures, gist, heading, input, link, masthead, moment, notice, number, pager, party, policyLink, select, table, tabs } from "./parts.js";
@@ -51,6 +52,7 @@ export async function policy(id, query) {
       el("div", c.needs_move && notice("bad", `Its cover goes on, but its claims get no answer: ${c.needs_move}`)),
       el("div", c.proposed?.holder && notice("bad", `A new key for the holder, ${c.proposed.holder}, waits for the claimant's consent.`)),
       el("div", c.proposed?.move.template && notice("bad", proposal(c.proposed.move))),
+      el("div", awaitedConsent(c)),
       el("div", booked(revisions).map(text => notice("calm", text))),
       el("div", c.lapses?.map(gap => notice("warn", `There is no cover from ${period(gap, moment)}.`))),
       figures(
@@ -62,7 +64,7 @@ export async function policy(id, query) {
           [claimLink(q), standingBadge(q), amount(q), finding(q), faint(moment(q.asked_at))])) : empty("There are none.")),
         pager(route, query, next)),
       el("div.columns.even",
-        el("div", card("Terms now", fields({ currency: c.currency, ...c.params })), c.metadata && card("Metadata", fields(c.metadata)), card("Where it stands", fields(stateOf(c))), card("Parties", parties(c))),
+        el("div", card("Terms now", fields({ currency: c.currency, ...c.params })), c.metadata && card("Metadata", fields(c.metadata)), card("Where it stands", fields(stateOf(c))), card("Parties", parties(c), rights.side === "payer" && session.may("manage") && el("p.actions", button("button", "adjuster", c.adjuster ? "Change the adjuster…" : "Name an adjuster…", { policy: id })))),
         el("div", card("Watch", c.watch ? watchFields(c.watch) : empty("It is not watched, so it pays only when someone asks.")),
           card("History", history(revisions, c.editions)))),
     ];
@@ -70,7 +72,7 @@ export async function policy(id, query) {
 }
 
 const parties = c => fields({
-  payer: c.owner, holder: c.holder && party("holder:" + c.holder), may_ask: c.askers, may_appeal: c.appellants,
+  payer: c.owner, holder: c.holder && party("holder:" + c.holder), may_ask: c.askers, may_appeal: c.appellants, adjuster: c.adjuster,
   readable_by: c.public ? "anyone" : "these parties only", template: c.template,
 });
 

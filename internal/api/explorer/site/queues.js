@@ -39,11 +39,15 @@ async function closingSoonest(named) {
   return { sum, next: sum.next, questions: [...some.values()].sort((a, b) => Date.parse(deadline(a)) - Date.parse(deadline(b))) };
 }
 
+const ended = ["Ended", q => faint(moment(q.ended_at))];
+
 const all = [
   { title: "Windows about to close", about: "These can be appealed for less than a day more.",
     load: closingSoonest, last: ["Closes in", q => countdown(deadline(q))], more: "open", moreText: "All open" },
-  { title: "No answer", about: "These ended undetermined in the last week. That is not a denial: decide each by hand, or ask again.",
-    filter: () => ({ status: "undetermined", ended_after: fromNow(-7 * day) }), last: ["Ended", q => faint(moment(q.ended_at))], more: "undetermined" },
+  { title: "To retry", about: "These ended unresolved in the last month, and have had no retry or ruling. That is not a denial.",
+    filter: () => ({ to_retry: true, ended_after: fromNow(-30 * day) }), last: ended, more: "retry" },
+  { title: "To rule on", about: "These ended unresolved in the last year, and await the ruling of their policy’s adjuster.",
+    filter: () => ({ to_rule: true, ended_after: fromNow(-366 * day) }), last: ended, more: "rule" },
   { title: "Parked", about: "These wait for pages, models or validators, and go on by themselves when those are back.",
     filter: () => ({ parked: true }), last: ["Gives up in", q => q.parked.until && countdown(q.parked.until)], more: "parked" },
   { title: "Under appeal", about: "These are being heard again. Later claims on their policies wait for them.", filter: () => ({ disputed: true }), more: "disputed" },
@@ -60,8 +64,11 @@ function payersInTurn(questions) {
   return questions.map(q => [turn(q), q]).sort(([a], [b]) => a - b).map(([, q]) => q);
 }
 
+// That filter would also list the claims on any policy that names the reader.
+const ownOnly = filter => filter.to_rule ? { ...filter, owner: session.app } : filter;
+
 async function latest(filter, named) {
-  if (!named) return fill("questions", filter, "", shown);
+  if (!named) return fill("questions", ownOnly(filter), "", shown);
   const { questions, next } = await ofOthers(filter);
   return { questions, next, sum: { count: questions.length, next } };
 }
@@ -70,7 +77,7 @@ async function latest(filter, named) {
 function queue({ title, about, filter, load = named => latest(filter(), named), last, more, moreText = "See all" }) {
   const own = lazily(title, () => load(false)), others = lazily(title + " of others", () => load(true));
   const mine = own?.questions.slice(0, shown) ?? [], theirs = payersInTurn(others?.questions ?? []).slice(0, shown), listed = mine.length + theirs.length, loaded = own && others;
-  const sum = own?.sum || mine.length === shown && totals(title + " in all", filter) || { count: mine.length, next: own?.next };
+  const sum = own?.sum || mine.length === shown && totals(title + " in all", () => ownOnly(filter())) || { count: mine.length, next: own?.next };
   const unread = sum.next || others?.next, size = number(sum.count + (others?.sum.count ?? 0)) + (unread ? "+" : "");
   return el("section.card.queue",
     el("div.masthead", el("h2", title, " ", loaded && badge(size, listed ? "warn" : "plain")), (listed > 0 || unread) && link("claims?payer=any&show=" + more, moreText)),

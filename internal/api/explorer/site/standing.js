@@ -3,6 +3,8 @@ import { el } from "./dom.js";
 import { session } from "./api.js";
 import { badge, faint, gist, isOneOff, money } from "./parts.js";
 
+export const isAdjusted = q => q.note?.split(",").includes("adjusted") ?? false;
+
 export function standing(q) {
   const is = (label, tone) => ({ label, tone }), unsettled = q.answer?.inconclusive;
   if (q.status === "undetermined") return is("No answer", "warn");
@@ -25,5 +27,5 @@ export const amount = q => q.paid > 0 ? el("b", money(q.paid, q.currency)) : !q.
 
 export function finding(q) {
   const trouble = q.reason ?? q.parked?.detail;
-  return trouble ? el("span.gist", trouble) : q.answer ? gist(q.answer, true) : el("span.gist.faint", "validators are reading the sources");
+  return trouble ? el("span.gist", trouble) : q.answer ? [isAdjusted(q) && faint("ruled: "), gist(q.answer, true)] : el("span.gist.faint", "validators are reading the sources");
 }

@@ -10,11 +10,11 @@ const results = {
 export function history(record, statements = []) {
   const quote = request => statements.filter(s => s.request === request).map(s => s.text ? el("blockquote", s.text) : el("p.faint", `Its words are ${s.status}.`));
   const answerOf = appeal => {
-    const proposal = record.rounds.findLast(r => (r.appeal ?? 0) === appeal && r.verdict === "passed")?.proposal;
+    const proposal = record.rounds.findLast(r => (r.appeal ?? 0) === appeal && ["passed", "adjusted"].includes(r.verdict))?.proposal;
     return proposal && el("p", gist(proposal.answer, true), !proposal.answer.inconclusive && faint(` · worth ${number(proposal.award)}`));
   };
   const events = [
-    event(record.asked, "plain", `${party(record.app)} asked`, quote(record.request)),
+    event(record.asked, "plain", `${party(record.app)} ${record.rounds[0]?.verdict === "adjusted" ? "ruled" : "asked"}`, quote(record.request)),
     record.accepted && event(record.accepted, "calm", "An answer was accepted", answerOf(0)),
     record.appeals.map((a, i) => [
       event(a.filed, "warn", `${party(a.app)} appealed, as the ${a.side}`, quote(a.request), a.links?.map(url => el("p.address", outsideLink(url)))),
@@ -35,12 +35,13 @@ const verdicts = {
 };
 const dissentsShown = 20;
 
-export const rounds = record => record.rounds.length > 0 && el("details.rounds",
+export const rounds = record => record.rounds.some(r => r.verdict !== "adjusted") && el("details.rounds",
   el("summary", count(record.rounds.length, "round"), " of voting"),
   record.rounds.map(round),
   el("p.faint.legend", ["✓ agrees", "✕ differs", "• has answered", "– no answer", "A round ends once it has enough."].map(key => el("span", key))));
 
 function round(r, i) {
+  if (r.verdict === "adjusted") return el("div.round", el("h3", "Round 1"), el("p.faint", "The adjuster gave this answer, and no validator was asked."));
   const decided = r.verdict !== "open", differs = s => decided && s.revealed && !s.agrees;
   const dissents = r.seats.filter(s => differs(s) || s.trouble);
   return el("div.round",

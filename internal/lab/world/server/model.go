@@ -90,10 +90,11 @@ func (s *Server) beginCall(authorization string, body []byte) call {
 	nonce := reader.calls.Add(1)
 	text, flaw, latency := s.answer(reader.index, nonce, p)
 	c, tokens := p.reply(text, flaw, nonce, now)
-	due, pages := now.Add(latency), p.pages
+	due, pages, input := now.Add(latency), p.pages, p.tokens()
 	c.due, c.end = due, func(awaited bool) {
 		reader.slotsHeld.Add(-slots)
-		if !awaited {
+		if !awaited { // A provider has read the prompt by then.
+			s.meter.count(func(stats *Stats) { stats.Tokens += uint64(input) })
 			return
 		}
 		s.meter.late(time.Since(due))
@@ -105,12 +106,14 @@ func (s *Server) beginCall(authorization string, body []byte) call {
 	return c
 }
 
+func (p *prompt) tokens() int { return (len(p.instructions) + len(p.material)) / bytesPerToken }
+
 func (p *prompt) reply(text string, flaw world.Flaw, nonce uint64, now time.Time) (_ call, tokens int) {
 	if flaw == world.ServerError {
 		return refusal(http.StatusInternalServerError, "the model crashed"), 0
 	}
 	text = flaw.Spoil(text)
-	spent := usage{Input: (len(p.instructions) + len(p.material)) / bytesPerToken, Output: 1 + len(text)/bytesPerToken}
+	spent := usage{Input: p.tokens(), Output: 1 + len(text)/bytesPerToken}
 	spent.Total = spent.Input + spent.Output
 	// A reply that is cut off still says "stop": the validator has to notice for itself.
 	body, _ := json.Marshal(completion{ // Strings and numbers always encode.

@@ -12,7 +12,7 @@ type Stats struct {
 	FetchesFailed uint64 `json:"fetches_failed"` // among Fetches
 	ModelCalls    uint64 `json:"model_calls"`
 	PagesRead     uint64 `json:"pages_read"`
-	Tokens        uint64 `json:"tokens"` // input and output, as the replies say
+	Tokens        uint64 `json:"tokens"` // input and output, as the replies say; and the input of calls that were cancelled
 	Busy          uint64 `json:"busy"`   // calls refused with 429, which are not among ModelCalls
 
 	// How long after its due time the world got round to a reply. If this is

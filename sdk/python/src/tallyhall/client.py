@@ -149,6 +149,28 @@ class Tallyhall(Policies, Office):
         """
         return asking.ask_all(self._session, list(rows))
 
+    def retry(self, id: str) -> Acknowledged:
+        """Asks an unresolved claim again, and returns the new question. It asks nothing twice, so after any error call it again.
+
+        It is refused with the code `conflict` if a new question could be paid twice, or would not be the same claim.
+        """
+        rows = self._session.agreed(f"/v1/questions/{part(id)}/retry")["questions"]
+        return [self.ask(**row) for row in rows][-1]
+
+    def adjust(self, id: str, answer: Mapping[str, Any], *, reason: str = "") -> Acknowledged:
+        """Rules on an unresolved claim, as its policy's adjuster. After any error, call it again.
+
+        The answer has the facts, as a result would show them, and the policy works out the sum.
+        It returns a new question, which both sides can appeal.
+        """
+        claim = self.get(id)
+        if isinstance(claim, Open):
+            raise ValueError(f"question {id} has not ended")
+        asked_at = claim.args.get("@ruling", {}).get("asked_at", claim.asked_at.isoformat())
+        args = claim.args | {"@ruling": {"claim": id, "asked_at": asked_at, "answer": dict(answer)}}
+        key = f"{id}/dated-ruling" if self.adjustment(id).get("signed") else f"{id}/ruling"
+        return self.ask(claim.contract, key, args, metadata=claim.metadata, links=claim.links, statement=reason)
+
     def appeal(
         self, id: str, key: str, reason: str = "", *, links: Sequence[str] = (), overturns: int | None = None
     ) -> Acknowledged:
@@ -243,6 +265,10 @@ class Tallyhall(Policies, Office):
 
     def record(self, id: str) -> api.Record:
         return cast(api.Record, self._session.look(f"/v1/questions/{part(id)}/record"))
+
+    def adjustment(self, id: str) -> api.Adjustment:
+        """Says whether a claim can be ruled on, and for what time a ruled loss counts."""
+        return cast(api.Adjustment, self._session.look(f"/v1/questions/{part(id)}/adjustment"))
 
     def questions(self, **filters: Unpack[Filter]) -> Iterator[api.Question]:
         """Lists open questions and then ended ones, each newest first."""

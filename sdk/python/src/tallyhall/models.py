@@ -97,7 +97,10 @@ class Final(Sealed):
     quotes: list[api.Quote] = field(default_factory=list)
     """For a one-off question: the passages that one validator gave, of those who agreed."""
     note: str
-    """Codes for why less is due than the answer alone suggests, joined by commas."""
+    """Codes for why less is due than the answer alone suggests, joined by commas.
+
+    With `adjusted`, the answer is an adjuster's word.
+    """
     reason: str
     """Empty, unless something was passed over, such as a link that could not be read."""
     award: int
@@ -166,6 +169,8 @@ class Filter(TypedDict, total=False):
     cause: str
     to_retry: bool
     """Only the unresolved claims that neither you nor their asker has asked again under the key `ID/retry`."""
+    to_rule: bool
+    """Only the unresolved claims that await the ruling of their policy's adjuster."""
     named: bool
     disputed: bool
     parked: bool

@@ -5,6 +5,15 @@ from __future__ import annotations
 from typing import Any, Literal, NotRequired, TypeAlias, TypedDict
 
 
+class Adjustment(TypedDict):
+    adjuster: NotRequired[str]
+    awaits_ruling: bool
+    began_from: NotRequired[str]
+    began_until: NotRequired[str]
+    ruling: NotRequired[str]
+    signed: NotRequired[bool]
+
+
 Amendment = TypedDict(
     "Amendment",
     {
@@ -95,6 +104,11 @@ class CheckInputBody(TypedDict):
     contracts: list[Any] | None
 
 
+class CitingSeat(TypedDict):
+    hearing: int
+    validator: int
+
+
 Cover = TypedDict(
     "Cover",
     {
@@ -105,6 +119,12 @@ Cover = TypedDict(
         "waiting": NotRequired[str | None],
     },
 )
+
+
+class Declaration(TypedDict):
+    height: int
+    made_ms: int
+    model: str
 
 
 class Dissent(TypedDict):
@@ -198,10 +218,20 @@ class Limits(TypedDict):
     patience_s: float
 
 
+class LossDate(TypedDict):
+    began: str
+    claim: str
+
+
 class Member(TypedDict):
     family: str
     gone: NotRequired[bool]
     operator: str
+
+
+class Models(TypedDict):
+    declared: list[Declaration] | None
+    validator: int
 
 
 class Moment(TypedDict):
@@ -211,8 +241,10 @@ class Moment(TypedDict):
 
 
 class Move(TypedDict):
+    adjuster: NotRequired[str | None]
     earlier: NotRequired[Literal["offer", "keep", "replace"]]
     holder: NotRequired[str | None]
+    loss: NotRequired[LossDate]
     params: NotRequired[Any]
     propose: NotRequired[bool | None]
     template: NotRequired[str | None]
@@ -347,6 +379,15 @@ class Roster(TypedDict):
     members: list[Member] | None
 
 
+class Row(TypedDict):
+    args: Any
+    contract: str
+    key: str
+    links: NotRequired[list[str] | None]
+    metadata: NotRequired[Any]
+    statement: NotRequired[str]
+
+
 class Schedule(TypedDict):
     args: NotRequired[Any]
     every: str
@@ -359,11 +400,20 @@ class Seat(TypedDict):
     closed: NotRequired[int]
     commitment: NotRequired[str]
     committed: NotRequired[int]
+    model: NotRequired[str]
     revealed: NotRequired[int]
     salt: NotRequired[str]
     trouble: NotRequired[str]
     validator: int
     vote: NotRequired[str]
+
+
+class ShownPage(TypedDict):
+    note: NotRequired[str]
+    question: NotRequired[str]
+    text: NotRequired[str]
+    url: str
+    withheld: NotRequired[Literal["key", "length"]]
 
 
 class SignedRow(TypedDict):
@@ -446,6 +496,7 @@ class SweepBody(TypedDict):
 
 class Template(TypedDict):
     about: NotRequired[str]
+    answer: NotRequired[list[Arg] | None]
     args: NotRequired[list[Arg] | None]
     capacity: NotRequired[str]
     name: str
@@ -592,6 +643,7 @@ class BatchInputBody(TypedDict):
 
 
 class Contract(TypedDict):
+    adjuster: NotRequired[str]
     appellants: NotRequired[list[str] | None]
     askers: NotRequired[list[str] | None]
     cover: Cover
@@ -626,6 +678,7 @@ class ContractList(TypedDict):
 
 
 class CreateOneInputBody(TypedDict):
+    adjuster: NotRequired[str | None]
     appellants: NotRequired[list[str] | None]
     askers: NotRequired[list[str] | None]
     cover: NotRequired[Cover]
@@ -658,7 +711,7 @@ class Hearing(TypedDict):
     rung: NotRequired[int]
     seats: list[Seat] | None
     sure: NotRequired[bool]
-    verdict: Literal["open", "passed", "split", "short", "repeated"]
+    verdict: Literal["open", "passed", "split", "short", "repeated", "adjusted"]
 
 
 class Key(TypedDict):
@@ -720,6 +773,7 @@ Period = TypedDict(
 
 
 class Policy(TypedDict):
+    adjuster: NotRequired[str | None]
     appellants: NotRequired[list[str] | None]
     askers: NotRequired[list[str] | None]
     cover: NotRequired[Cover]
@@ -818,6 +872,10 @@ class RefusedPolicy(TypedDict):
     problem: Problem
 
 
+class RetryPlan(TypedDict):
+    questions: list[Row]
+
+
 Revision = TypedDict(
     "Revision",
     {
@@ -838,6 +896,7 @@ Revision = TypedDict(
 class Rights(TypedDict):
     may_appeal: bool
     may_ask: bool
+    may_rule: NotRequired[bool]
     side: NotRequired[Literal["payer", "claimant"]]
     window: NotRequired[Window]
 
@@ -863,7 +922,7 @@ class Round(TypedDict):
     shared: NotRequired[bool]
     sure: NotRequired[bool]
     upholds: NotRequired[bool]
-    verdict: Literal["open", "passed", "split", "short", "repeated"]
+    verdict: Literal["open", "passed", "split", "short", "repeated", "adjusted"]
     wordings: NotRequired[list[Hearing] | None]
 
 
@@ -871,6 +930,11 @@ class RowResult(TypedDict):
     problem: NotRequired[Problem]
     question: NotRequired[Question]
     row: int
+
+
+class Shown(TypedDict):
+    instructions: NotRequired[str]
+    pages: list[ShownPage] | None
 
 
 class SiteList(TypedDict):
@@ -896,6 +960,12 @@ class Timesheet(TypedDict):
     month: str
     since: NotRequired[str]
     validators: list[Work]
+
+
+class Transcript(TypedDict):
+    cited_by: list[CitingSeat] | None
+    digest: str
+    shown: NotRequired[Shown]
 
 
 class WebhookStatus(TypedDict):
@@ -1098,12 +1168,14 @@ class Dossier(TypedDict):
     encoded: str
     encoded_hearings: NotRequired[str]
     format: str
+    models: NotRequired[list[Models] | None]
     record: Record
     result: Question
     rosters: list[Roster] | None
     seals: list[Proof] | None
     template_source: str
     terms: Terms
+    transcripts: NotRequired[list[Transcript] | None]
 
 
 class Entry(TypedDict):

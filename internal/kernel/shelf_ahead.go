@@ -1,0 +1,180 @@
+package kernel
+
+import (
+	"slices"
+
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
+	"github.com/tallyhall/tallyhall/internal/shelving"
+)
+
+// When a long window ends, its docket and its question must be read from a disk that has long forgotten them, and be decoded.
+// That takes several times as long as settling does. So it is done ahead, on many goroutines, while the block is voted on.
+//
+// Invariant: what was read ahead is what the shelf has. A question or a docket must be loaded before its row can change,
+// and loading it drops the copy. So no decision depends on what was read ahead, or on whether anything was.
+
+// A DueShelf is what the next block will probably read from the shelf.
+type DueShelf struct {
+	clock      certificate.Clock
+	contracts  []string // whose timers are due by then
+	due        []dueDocket
+	byContract map[string]*dueDocket
+	asked      []askedDocket
+}
+
+// A dueDocket is one whose timer is due, with the positions from its head up to the first that must wait on.
+type dueDocket struct {
+	contract string
+	docket   *docket
+	places   []duePlace
+}
+
+type duePlace struct {
+	position uint64
+	placed
+	question *Question // with its case, if its window has passed
+}
+
+// An askedDocket is that of a new question's contract, or nil if the shelf has none. It will be needed when the question is accepted.
+type askedDocket struct {
+	folder *folder
+	docket *docket
+}
+
+// A CaseOf is [Books.TryCase], for several goroutines at once.
+type CaseOf func(*certificate.Question) (*contract.Case, error)
+
+// ReadDue reads for the next block, given its clock. It changes nothing, and may run beside whatever else only reads.
+func (k *Kernel) ReadDue(clock certificate.Clock, caseOf CaseOf, workers Workers) *DueShelf {
+	if k.is.ShelvedDockets == 0 {
+		return nil
+	}
+	read := &DueShelf{clock: clock, contracts: k.dueOnShelf(clock)}
+	for _, contract := range read.contracts {
+		read.due = append(read.due, dueDocket{contract: contract})
+	}
+	for _, id := range k.is.Undated {
+		if q := k.questions[id]; q != nil && q.is.Record.Limits.Window > nearTime && q.folder.docket == nil && !q.folder.knowsShelf {
+			read.asked = append(read.asked, askedDocket{folder: q.folder})
+		}
+	}
+	read.byContract = make(map[string]*dueDocket, len(read.due))
+	for i := range read.due {
+		read.byContract[read.due[i].contract] = &read.due[i]
+	}
+	most := max(mostTakenUp/max(len(read.due), 1), leastReadAhead)
+	workers(len(read.due)+len(read.asked), func(job int) {
+		if job < len(read.due) {
+			k.readDocket(&read.due[job], clock, caseOf, most)
+			return
+		}
+		asked := &read.asked[job-len(read.due)]
+		asked.docket = k.View.peekDocket(asked.folder)
+	})
+	return read
+}
+
+// leastReadAhead is how many of one docket's questions may be read ahead, however many dockets are due.
+const leastReadAhead = 256
+
+func (k *Kernel) readDocket(d *dueDocket, clock certificate.Clock, caseOf CaseOf, most int) {
+	d.docket = shelving.Decode[docket](k.host.Shelf.Get(docketKey(d.contract)))
+	for position := d.docket.Head; position <= d.docket.Last && len(d.places) < most; position++ {
+		place := duePlace{position: position, placed: k.placedAt(d.contract, position)}
+		if place.address == nil {
+			return
+		}
+		if place.until <= clock {
+			place.question = k.read(place.address)
+		}
+		d.places = append(d.places, place)
+		if place.until == 0 || place.until > clock {
+			return
+		}
+		q := place.question
+		if asked, err := caseOf(&q.is.Record); err == nil { // Otherwise the block will meet the same error.
+			q.asked = asked
+			q.found = q.ruled(q.is.Record.Outcome()).Answer
+		}
+	}
+}
+
+// Expect takes what [Kernel.ReadDue] has read since the last block. Only the View may be in use meanwhile.
+func (k *Kernel) Expect(read *DueShelf) {
+	if read == nil {
+		return
+	}
+	k.readAhead = *read
+	for _, asked := range read.asked {
+		asked.folder.onShelf, asked.folder.knowsShelf = asked.docket, true
+	}
+}
+
+// dueNow is [View.dueOnShelf] as the block ends. What was read ahead may have more, but those have been loaded meanwhile.
+func (k *Kernel) dueNow() []string {
+	if read := &k.readAhead; read.clock == k.is.Now.Clock && len(read.contracts) < mostTakenUp {
+		return read.contracts
+	}
+	return k.dueOnShelf(k.is.Now.Clock)
+}
+
+// peekDocket is the View's, but may spare the disk.
+func (k *Kernel) peekDocket(f *folder) *docket {
+	if f.docket != nil || k.is.ShelvedDockets == 0 {
+		return f.docket
+	} else if f.knowsShelf {
+		return f.onShelf
+	} else if d := k.readAhead.byContract[f.contract]; d != nil && d.docket != nil {
+		return d.docket
+	}
+	return k.View.peekDocket(f)
+}
+
+// forgetDocket must hear of each docket that is loaded or shelved.
+func (k *Kernel) forgetDocket(f *folder) {
+	f.onShelf, f.knowsShelf = nil, false
+	if d := k.readAhead.byContract[f.contract]; d != nil {
+		d.docket = nil
+	}
+}
+
+// placeAhead returns what was read of a position, or nil.
+func (k *Kernel) placeAhead(contract string, position uint64) *duePlace {
+	d := k.readAhead.byContract[contract]
+	if d == nil {
+		return nil
+	}
+	i, found := slices.BinarySearchFunc(d.places, position, func(p duePlace, position uint64) int { return int(p.position - position) })
+	if !found || d.places[i].address == nil {
+		return nil
+	}
+	return &d.places[i]
+}
+
+// forgetPlace must hear of each question that is loaded.
+func (k *Kernel) forgetPlace(q *Question) {
+	if place := k.placeAhead(q.is.Record.Contract, q.is.Record.Position); place != nil {
+		place.address, place.question = nil, nil
+	}
+}
+
+// peekHead is [View.peekAt] for settling. In place of a question on the shelf that only waits for its window, it returns when that ends.
+func (k *Kernel) peekHead(f *folder, position uint64) (_ *Question, until certificate.Clock) {
+	if q := f.at(position); q != nil || k.is.Census.Shelved == 0 {
+		return q, 0
+	}
+	place := k.placeAhead(f.contract, position)
+	if place == nil {
+		place = &duePlace{placed: k.placedAt(f.contract, position)}
+	}
+	switch {
+	case place.address == nil:
+		return nil, 0
+	case place.until > k.is.Now.Clock:
+		return nil, place.until
+	case place.question != nil:
+		return place.question, 0
+	}
+	return k.read(place.address), 0
+}

@@ -1,0 +1,1 @@
+# Voting before the history has come
