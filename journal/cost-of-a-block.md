@@ -34,7 +34,7 @@ so a liar with a template of its own could have filled the memo with a gigabyte.
 ## 3. A contract looked up and decoded six times a question
 
 That was when it was asked, placed, noticed, settled, bound and sealed, and took 1.6 s of the 20. The books now keep a decoded copy of the last
-32,000 to 64,000 small contracts that were asked about (`accounts/recent.go`), and those who only read one do not copy it. That left 0.4 s, and costs
+32,000 to 64,000 small contracts that were asked about (`accounts/policy_recent.go`), and those who only read one do not copy it. That left 0.4 s, and costs
 about 30 MB. Writing a contract, twice a question, still goes through the B-tree.
 
 ## 4. Allocations

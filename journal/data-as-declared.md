@@ -38,7 +38,7 @@ Of 36 forms of the earthquake feed one was misread, since seconds passed for mil
 
 ## The recipes
 
-Each was held against what its feed is documented or reported to send. The tests are in `internal/contract/feeds_test.go`.
+Each was held against what its feed is documented or reported to send. The tests are in `internal/contract/read_feeds_test.go`.
 
 | template | the feed | what it did |
 |---|---|---|

@@ -53,5 +53,5 @@ These were seen with v0.33.4.
    estimate is under 20,000, and the text that is built is over 200 MB. From reading `common/cost/estimator.go`, the cause is that `costSelect` makes a field's
    path by `append(targetPath, name)`. A loop variable's path has spare capacity, so sibling fields share one array, and the last name wins. Clipping
    the slice first should mend it. `doubling` in
-   `internal/contract/meter_test.go` writes the expression.
+   `internal/contract/expr_meter_test.go` writes the expression.
 2. **Some calls that read a whole text are estimated as one step:** `size`, `int` and `double` of a string. The size of `string(x)` is not estimated at all.

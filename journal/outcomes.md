@@ -12,7 +12,7 @@ question twice, once for each side, to learn which it had got.
 
 ## Every way to get less
 
-We went through `contract/worth.go`, `contract/ruling.go` and `rules/payout`, and asked of each path whether the sealed result shows it.
+We went through `contract/award_worth.go`, `contract/award_ruling.go` and `rules/payout`, and asked of each path whether the sealed result shows it.
 
 | how a result comes to pay nothing, or a part | what is sealed | outcome |
 |---|---|---|

@@ -7,6 +7,20 @@
 //
 // Like the hall, it is pure: the same calls leave the same books on every node.
 // Methods that only read may run together; all others must run alone.
+//
+// The files are grouped by prefix. Start at request.go, which takes each request.
+//
+//	request*.go   considering a request, refusing it, and handing asks and appeals on
+//	app*.go       applications: their keys and webhooks, their share of the network, and what they spend
+//	templates.go  publishing and retiring templates
+//	policy*.go    making, amending, renewing and moving policies, and their history
+//	oneoff*.go    questions that are asked without a policy
+//	watch*.go     checking sources on a schedule, and opening claims on what the checks find
+//	pay_*.go      working out what a final answer pays, given the policy's other losses and its limit
+//	network_*.go  what validators ask for: emergency orders, settings, and declarations of their models
+//	shelf.go      how the books lie on disk
+//	snapshot.go   saving and restoring the state
+//	upgrade_*.go  taking over the books of an earlier release
 package accounts
 
 import (
@@ -61,7 +75,7 @@ type Books struct {
 	ownShelf    *table // nil if the host has one
 	recent      recent
 	ahead       ahead
-	visit       visit                 // of the request that is being taken
+	request     requestState          // of the request that is being taken
 	scratch     []byte                // for what is being encoded
 	lastParties []string              // see [Books.compact]
 	worksheets  map[string]*worksheet // by owner

@@ -61,7 +61,7 @@ func contractKey(id string) []byte {
 	return contractSection.key(id)
 }
 
-func (b *Books) considerOneOff(v *visit) (Action, *Refusal) {
+func (b *Books) considerOneOff(v *requestState) (Action, *Refusal) {
 	switch {
 	case v.Subject != record.OneOffContract(v.question):
 		return Refuse(Invalid, "contract", "a one-off question takes no other; ask a new one, whose contract is @ and its own id")
@@ -102,7 +102,7 @@ func (b *Books) considerOneOff(v *visit) (Action, *Refusal) {
 }
 
 // readOneOff refuses whatever would end the question as soon as it was asked.
-func (v *visit) readOneOff(owner string) (*Contract, *Template, *Refusal) {
+func (v *requestState) readOneOff(owner string) (*Contract, *Template, *Refusal) {
 	v.work += policyWork + 2*shelfWork + time.Duration(contract.Weight(v.Body))*byteWork
 	var asked record.OneOff
 	if err := strictjson.Unmarshal(v.Body, &asked); err != nil {
@@ -155,7 +155,7 @@ func checkOneOff(asked *record.OneOff) *Refusal {
 	return nil
 }
 
-func (v *visit) tryOneOff(template *Template, params []byte) error {
+func (v *requestState) tryOneOff(template *Template, params []byte) error {
 	terms, err := v.bind(template, params)
 	if err != nil {
 		return err
@@ -178,7 +178,7 @@ func (b *Books) dropOneOff(s *shift, c *Contract) {
 }
 
 // oneOffToErase stands in for a contract whose parties the books may have forgotten. So each may erase only what it wrote itself.
-func (v *visit) oneOffToErase(id record.QuestionID) (*Contract, *Refusal) {
+func (v *requestState) oneOffToErase(id record.QuestionID) (*Contract, *Refusal) {
 	if v.Subject != record.OneOffContract(id) || v.account == nil {
 		return nil, oneOffIsNoPolicy
 	}

@@ -76,7 +76,7 @@ func versionsOf(name string, published []*Template) (versions []*Template) {
 	return versions
 }
 
-func (b *Books) considerPublish(v *visit) (Action, *Refusal) {
+func (b *Books) considerPublish(v *requestState) (Action, *Refusal) {
 	if earlier := b.templates.byDigest[record.TemplateDigest(v.Body)]; earlier != nil {
 		if earlier.Owner != v.App {
 			return Refuse(Conflict, "name", "%s published this as %q; make contracts from it, or publish it under a new name", earlier.Owner, earlier.Name)
@@ -120,7 +120,7 @@ func (b *Books) publish(t *Template) {
 }
 
 // considerRetire stops policies being made from a template, or moved to it. It is for good, so a repeat can do no harm.
-func (b *Books) considerRetire(v *visit) (Action, *Refusal) {
+func (b *Books) considerRetire(v *requestState) (Action, *Refusal) {
 	t := b.Published(v.Subject)
 	switch {
 	case t == nil:

@@ -15,9 +15,9 @@ import (
 
 // Adjust takes a ruling, which [View.RefutesRuling] must have let through. It is accepted when the block ends, as a count is, so no appeal comes in the same block.
 func (k *Kernel) Adjust(asked certificate.Question, c *contract.Case, given contract.Ruled, size int) {
-	asked.Conclude(certificate.AdjustedRound(given, k.is.Now, k.epoch()))
+	asked.Conclude(certificate.AdjustedRound(given, k.state.Now, k.epoch()))
 	q := k.enrol(asked, c, size, 0, false)
-	q.is.Record.Outcome().Ruling = k.rule(q, q.is.Record.Outcome())
+	q.state.Record.Outcome().Ruling = k.rule(q, q.state.Record.Outcome())
 	k.adjusted = append(k.adjusted, q)
 }
 
@@ -30,13 +30,13 @@ func (k *Kernel) admitRulings() {
 
 // RefutesRuling reports whether an appeal has refuted the loss that a ruling would find.
 func (k *View) RefutesRuling(asked certificate.Question, c *contract.Case, given contract.Ruled) bool {
-	asked.Conclude(certificate.AdjustedRound(given, k.is.Now, k.epoch()))
-	return k.isRefutedRuling(&Question{is: questionState{Record: asked}}, c)
+	asked.Conclude(certificate.AdjustedRound(given, k.state.Now, k.epoch()))
+	return k.isRefutedRuling(&Question{state: questionState{Record: asked}}, c)
 }
 
 // isRefutedRuling passes over a verdict that only a later edition's sources have given, since the payer alone may have chosen those.
 func (k *View) isRefutedRuling(q *Question, asked *contract.Case) bool {
-	r, t := &q.is.Record, asked.Template()
+	r, t := &q.state.Record, asked.Template()
 	anyReport := func(*report, *contract.Template, *report) bool { return true }
 	return slices.ContainsFunc(k.verdicts(verdictsKey(q, asked)), func(v verdict) bool {
 		if v.TookNothing && paysAny(r.Outcome()) {
@@ -51,7 +51,7 @@ func (k *View) isRefutedRuling(q *Question, asked *contract.Case) bool {
 // claimedBeginning returns when the standing answer says that its incident began. A ruling's span may be
 // its whole cover, and its fall shows nothing about the other losses in that. So there it is the adjuster's own date.
 func (q *Question) claimedBeginning() contract.Span {
-	r := &q.is.Record
+	r := &q.state.Record
 	if !r.IsAdjusted() {
 		return r.Outcome().Began
 	}

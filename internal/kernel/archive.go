@@ -52,7 +52,7 @@ func (k *View) archived(q *Question, dates *contract.Articles, latest int64) []R
 		return nil
 	}
 	var found []Recalled
-	moves := q.is.Record.Edition.Moves
+	moves := q.state.Record.Edition.Moves
 	for _, byOwner := range distinct([]bool{false}, []bool{q.isOwners()}) {
 		for room := range min(moves, lastRoom) + 1 {
 			for _, value := range shelving.Under(k.host.Shelf, archiveRoom(q, byOwner, room), archiveTime(dates.From.Add(-earlyBy).UnixMilli())) {

@@ -16,7 +16,7 @@ func (h *Hearing) marking(q *certificate.Question, agreed ballot.Set) *certifica
 		if !agreed.Has(seat) {
 			return nil
 		}
-		return h.is.Record.Said(h.template)[h.voteOf(seat)].Beside
+		return h.state.Record.Said(h.template)[h.voteOf(seat)].Beside
 	})
 }
 
@@ -25,13 +25,13 @@ func (q *Question) noteBeside(h *Hearing, passed certificate.Count) {
 	if h.OnWordings() {
 		return
 	}
-	isTry := q.is.Record.Held() != nil // Its answer may never stand.
+	isTry := q.state.Record.Held() != nil // Its answer may never stand.
 	if isTry || !passed.Upholds {
-		q.is.Beside = nil
+		q.state.Beside = nil
 	}
-	for _, mark := range h.marking(&q.is.Record, passed.Agreed).Articles {
-		if mark.Relied && !isTry && !slices.Contains(q.is.Beside, mark.Address) {
-			q.is.Beside = append(slices.Clip(q.is.Beside), mark.Address)
+	for _, mark := range h.marking(&q.state.Record, passed.Agreed).Articles {
+		if mark.Relied && !isTry && !slices.Contains(q.state.Beside, mark.Address) {
+			q.state.Beside = append(slices.Clip(q.state.Beside), mark.Address)
 		}
 	}
 }

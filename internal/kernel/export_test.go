@@ -11,10 +11,10 @@ import (
 )
 
 // Recorded returns a seat's record.
-func (h *Hearing) Recorded(seat int) certificate.Seat { return h.is.Record.Seats[seat] }
+func (h *Hearing) Recorded(seat int) certificate.Seat { return h.state.Record.Seats[seat] }
 
 // Voter lets a test commit for a validator that has been given no duty.
-func (h *Hearing) Voter(v record.Validator) record.Voter { return h.is.Record.Voter(v) }
+func (h *Hearing) Voter(v record.Validator) record.Voter { return h.state.Record.Voter(v) }
 
 // Commit, Reveal and Excuse each have the kernel take one vote.
 func (k *Kernel) Commit(from record.Validator, c record.Commit) {
@@ -31,7 +31,7 @@ func (k *Kernel) Excuse(from record.Validator, e record.Excuse, asOf uint64) {
 
 // TakeRehearsed takes votes as if they had been rehearsed before their block began.
 func (k *Kernel) TakeRehearsed(votes *Votes) {
-	k.rehearse(votes, k.is.Now.Height, InTurn)
+	k.rehearse(votes, k.state.Now.Height, InTurn)
 	k.Take(votes)
 }
 

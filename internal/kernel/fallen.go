@@ -42,8 +42,8 @@ func reportOf(r *certificate.Question, asked *contract.Case, ids []string) repor
 // fallen returns the report that a round refutes. That has the round's beginning and ids too,
 // even if it found only that the sources conflict, as it does when they move a beginning.
 func (q *Question) fallen(h *Hearing, r *certificate.Round) report {
-	fell := reportOf(&q.is.Record, q.asked, q.asked.IDs(distinct(h.is.Origin.Beside, q.is.Beside)))
-	fell.Marks = q.asked.MarksAsRow(q.is.Record.Outcome().Ruled(q.asked.Template()).Answer)
+	fell := reportOf(&q.state.Record, q.asked, q.asked.IDs(distinct(h.state.Origin.Beside, q.state.Beside)))
+	fell.Marks = q.asked.MarksAsRow(q.state.Record.Outcome().Ruled(q.asked.Template()).Answer)
 	if began := cmp.Or(r.Began, r.Beginning(q.asked.Template())); began != (contract.Span{}) {
 		fell.Dates = append(fell.Dates, began)
 	}

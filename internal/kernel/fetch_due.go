@@ -9,7 +9,7 @@ func (k *Kernel) fetchDue() {
 	due := make([]*folder, 0, prefetch.Group)
 	k.timers.Ascend(func(t timer) bool {
 		due = append(due, t.folder)
-		return len(due) < prefetch.Group && t.due <= k.is.Now.Clock
+		return len(due) < prefetch.Group && t.due <= k.state.Now.Clock
 	})
 	for _, f := range due {
 		prefetch.Value(f)
@@ -25,9 +25,9 @@ func (k *Kernel) fetchDue() {
 		prefetch.Text(contracts[i])
 	}
 	for _, q := range heads {
-		prefetch.List(q.is.Record.Rounds)
+		prefetch.List(q.state.Record.Rounds)
 		prefetch.Value(q.asked)
-		prefetch.Text(q.is.Record.Submission.App)
+		prefetch.Text(q.state.Record.Submission.App)
 		q.found.Fetch()
 	}
 	k.host.Books.Fetch(contracts)

@@ -37,7 +37,7 @@ func (k *View) folderOf(q *Question) *folder {
 	if q.folder != nil {
 		return q.folder
 	}
-	return k.peekFolder(q.is.Record.Contract)
+	return k.peekFolder(q.state.Record.Contract)
 }
 
 // openFolder returns a contract's folder. If that is new, the caller must put something in it.
@@ -78,7 +78,7 @@ func (f *folder) at(position uint64) *Question {
 
 // put notes the position of one of its questions.
 func (f *folder) put(q *Question) {
-	switch position := q.is.Record.Position; {
+	switch position := q.state.Record.Position; {
 	case f.first == nil:
 		f.first, f.firstAt = q, position
 	case f.others == nil:
@@ -90,7 +90,7 @@ func (f *folder) put(q *Question) {
 
 // lodge puts a question in memory.
 func (k *Kernel) lodge(q *Question) {
-	r := &q.is.Record
+	r := &q.state.Record
 	q.inMemory, q.payer, q.folder, k.questions[r.ID] = true, k.host.Books.Payer(r), k.openFolder(r.Contract), q
 	q.folder.questions++
 	if r.Position > 0 {
@@ -104,8 +104,8 @@ func (k *Kernel) forget(q *Question) {
 	if f.first == q {
 		f.first, f.firstAt = nil, 0
 	}
-	delete(f.others, q.is.Record.Position)
-	delete(k.questions, q.is.Record.ID)
+	delete(f.others, q.state.Record.Position)
+	delete(k.questions, q.state.Record.ID)
 	q.inMemory, f.questions, k.thinned = false, f.questions-1, append(k.thinned, f)
-	k.host.Books.Unload(&q.is.Record, q.is.Size)
+	k.host.Books.Unload(&q.state.Record, q.state.Size)
 }

@@ -21,8 +21,8 @@ func (k *Kernel) Foresee(id record.QuestionID, a certificate.Appeal, payer strin
 		return nil
 	}
 	q := new(*k.questions[id])
-	r := &q.is.Record
-	a.Filed, r.Appeals = k.is.Now, slices.Clip(r.Appeals)
+	r := &q.state.Record
+	a.Filed, r.Appeals = k.state.Now, slices.Clip(r.Appeals)
 	r.File(a)
 	subject, err := q.asked.WithLinks(r.Cited()).Subject()
 	if err != nil || k.host.Books.NeedsMove(r) != "" {
@@ -31,8 +31,8 @@ func (k *Kernel) Foresee(id record.QuestionID, a certificate.Appeal, payer strin
 	(&Kernel{View: k.View}).recall(q, &subject) // It needs room of its own to work in.
 
 	h := &Hearing{caller: payer}
-	h.is.Record, h.is.Origin = certificate.Hearing{Subject: subject.Key, Called: k.is.Now, Draw: draw}, q.origin()
-	h.is.Origin.Subject, h.is.Origin.LinksDue, h.waiting = subject, q.LinksDue(), []*Question{q}
+	h.state.Record, h.state.Origin = certificate.Hearing{Subject: subject.Key, Called: k.state.Now, Draw: draw}, q.origin()
+	h.state.Origin.Subject, h.state.Origin.LinksDue, h.waiting = subject, q.LinksDue(), []*Question{q}
 	h.noteOrigin()
 	h.furnish(k.Roster(), q.asked)
 	return h

@@ -18,8 +18,8 @@ type Downtime struct {
 
 // noteDowntime takes what parked a hearing to last until its next try. Unless that was for want of some sites, nobody could look at any.
 func (h *Hearing) noteDowntime(next certificate.Clock) {
-	d, gaps := &h.is.Origin.Down, h.is.Record.Lacks.Gaps()
-	if len(gaps) == 0 || h.is.Trouble != record.NoPages {
+	d, gaps := &h.state.Origin.Down, h.state.Record.Lacks.Gaps()
+	if len(gaps) == 0 || h.state.Trouble != record.NoPages {
 		d.All = next
 	}
 	d.Sites = slices.Clone(d.Sites)
@@ -50,10 +50,10 @@ func (m *Matter) GoneAt(site int) certificate.Clock {
 
 // awaitGone gives a hearing's questions the time for that, and reports whether any needed more.
 func (h *Hearing) awaitGone() (isExtended bool) {
-	for _, gap := range h.is.Record.Lacks.Gaps() {
+	for _, gap := range h.state.Record.Lacks.Gaps() {
 		if site := int(gap.Site); certificate.IsGone(gap) && h.matter().BackAt(site) != 0 {
 			for _, q := range h.waiting {
-				if more := h.matter().GoneAt(site) - q.Deadline(); more > 0 && q.is.Record.Held() == nil {
+				if more := h.matter().GoneAt(site) - q.Deadline(); more > 0 && q.state.Record.Held() == nil {
 					q.extendBy(more)
 					isExtended = true
 				}

@@ -12,7 +12,7 @@ const leader = 0
 
 // mayHint reports whether a seat is asked for a hint. Only a first reading's committee is.
 func (h *Hearing) mayHint(seat int) bool {
-	return seat < h.roster.Committee && h.ID() == h.is.Record.Draw.Number && !h.Appeal() && !h.Limits().Check && h.template.HasMeasure()
+	return seat < h.roster.Committee && h.ID() == h.state.Record.Draw.Number && !h.Appeal() && !h.Limits().Check && h.template.HasMeasure()
 }
 
 func (k *Kernel) takeHint(h *Hearing, seat int, hint *record.Hint) {
@@ -20,9 +20,9 @@ func (k *Kernel) takeHint(h *Hearing, seat int, hint *record.Hint) {
 		return
 	}
 	if hint.Pays {
-		h.is.Paying = ballot.SetOf(min(h.roster.Committee, len(h.roster.Members)), func(i int) bool { return i == seat || h.is.Paying.Has(i) })
+		h.state.Paying = ballot.SetOf(min(h.roster.Committee, len(h.roster.Members)), func(i int) bool { return i == seat || h.state.Paying.Has(i) })
 	}
-	if hint.Pays && h.is.Paying.Len() == 1 {
+	if hint.Pays && h.state.Paying.Len() == 1 {
 		k.touch(h)
 	}
 	if e := (record.Explanation{Wording: hint.Text}); seat == leader && len(hint.Text) > 0 && h.template.Judged() && e.Fits() {
@@ -32,11 +32,11 @@ func (k *Kernel) takeHint(h *Hearing, seat int, hint *record.Hint) {
 }
 
 // Paying returns the seats that have hinted that their votes pay.
-func (h *Hearing) Paying() ballot.Set { return h.is.Paying }
+func (h *Hearing) Paying() ballot.Set { return h.state.Paying }
 
 // Belies reports whether a seat has revealed a vote that pays nothing, after such a hint. No honest one does.
 func (h *Hearing) Belies(seat int) bool {
-	return h.is.Paying.Has(seat) && h.voteOf(seat) >= 0 && !h.gistOf(h.voteOf(seat)).pays
+	return h.state.Paying.Has(seat) && h.voteOf(seat) >= 0 && !h.gistOf(h.voteOf(seat)).pays
 }
 
 // Pays reports whether a vote would be awarded anything on the question that called the hearing.
@@ -44,7 +44,7 @@ func (m *Matter) Pays(vote record.Vote) bool { return pays(m.Case, vote) }
 
 // HasEarlyText reports whether the leader has given its text, and has yet to reveal.
 func (h *Hearing) HasEarlyText() bool {
-	return h.is.Record.Explanation(leader) != nil && h.voteOf(leader) < 0
+	return h.state.Record.Explanation(leader) != nil && h.voteOf(leader) < 0
 }
 
 // WeighEarly is a move: it calls the hearing on the leader's text, before any question waits on that. A question
@@ -53,21 +53,21 @@ func (k *Kernel) WeighEarly(h *Hearing) {
 	if !k.movable(h) || !h.Awaited() || !h.mayHint(leader) {
 		return
 	}
-	if _, given := h.is.Record.Text(h.template, leader); given {
+	if _, given := h.state.Record.Text(h.template, leader); given {
 		k.touch(k.wordings(h.waiting[0], h, h.frozen(), []int{leader}))
 	}
 }
 
 // Parent returns the hearing whose text is being weighed early, as long as no question has come from it and one still may; or else nil.
 func (k *Kernel) Parent(h *Hearing) *Hearing {
-	if h.is.Joined > 0 || !h.OnWordings() {
+	if h.state.Joined > 0 || !h.OnWordings() {
 		return nil
 	}
-	if parent := k.Hearing(h.is.Origin.Parent.ID); parent != nil && parent.Awaited() {
+	if parent := k.Hearing(h.state.Origin.Parent.ID); parent != nil && parent.Awaited() {
 		return parent
 	}
 	return nil
 }
 
 // ParentSeats returns how many seats had been called on the subject, when this hearing on its wordings was.
-func (h *Hearing) ParentSeats() int { return len(h.is.Origin.Parent.Seats) }
+func (h *Hearing) ParentSeats() int { return len(h.state.Origin.Parent.Seats) }

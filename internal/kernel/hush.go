@@ -33,10 +33,10 @@ func Dissent(t *count.Tally) int { return t.Revealed - t.Leading.Len() }
 // heardCommit follows a seat's commitment.
 func (k *Kernel) heardCommit(h *Hearing, seat int) {
 	if seat < k.Roster().Committee && !h.OnWordings() {
-		k.timings.Readings = append(k.timings.Readings, Reading{h.template, k.is.Now.Clock - h.steps[seat].since})
+		k.timings.Readings = append(k.timings.Readings, Reading{h.template, k.state.Now.Clock - h.steps[seat].since})
 	}
 	h.copy = nil
-	if h.hush.Commits--; k.is.Now.Clock < h.hush.Closing {
+	if h.hush.Commits--; k.state.Now.Clock < h.hush.Closing {
 		k.closeSeat(h, seat)
 	} else if h.hush.Commits <= 0 {
 		k.touch(h)
@@ -46,7 +46,7 @@ func (k *Kernel) heardCommit(h *Hearing, seat int) {
 // heardReveal follows its reveal.
 func (k *Kernel) heardReveal(h *Hearing, seat int) {
 	if seat < k.Roster().Committee {
-		k.timings.Steps = append(k.timings.Steps, k.is.Now.Clock-h.steps[seat].since)
+		k.timings.Steps = append(k.timings.Steps, k.state.Now.Clock-h.steps[seat].since)
 	}
 	h.copy = nil
 	if h.hush.Reveals--; h.hush.Reveals <= 0 {
@@ -60,7 +60,7 @@ func (k *Kernel) watch(h *Hearing) {
 		return
 	}
 	q := h.first()
-	if q == nil || len(h.is.Record.Votes) > ballot.Liars(h.Validators()) { // Such a count may have to be paid for: see [Kernel.Ration].
+	if q == nil || len(h.state.Record.Votes) > ballot.Liars(h.Validators()) { // Such a count may have to be paid for: see [Kernel.Ration].
 		k.touch(h)
 		return
 	}

@@ -17,10 +17,10 @@ const unheardTable = "ku"
 
 // LoadHead has a new kernel stand where a network stood.
 func (k *Kernel) LoadHead(head stream.Head) {
-	k.is.Now, k.is.Elapsed, k.is.Sealed = certificate.CarryMoment(head.Now), certificate.CarryElapsed(head.Elapsed), head.Elapsed.Sealed
-	k.is.Keyed, k.is.LastHearing, k.is.Rosters = head.Keyed, head.LastHearing, nil
+	k.state.Now, k.state.Elapsed, k.state.Sealed = certificate.CarryMoment(head.Now), certificate.CarryElapsed(head.Elapsed), head.Elapsed.Sealed
+	k.state.Keyed, k.state.LastHearing, k.state.Rosters = head.Keyed, head.LastHearing, nil
 	for _, r := range head.Rosters {
-		k.is.Rosters = append(k.is.Rosters, certificate.CarryRoster(r))
+		k.state.Rosters = append(k.state.Rosters, certificate.CarryRoster(r))
 	}
 }
 
@@ -29,23 +29,23 @@ func (k *Kernel) LoadHead(head stream.Head) {
 func (k *Kernel) LoadQuestion(r *certificate.Question, size int, was *stream.Question) {
 	r.CarryOutcome(k.host.Books.Case(r), was)
 	if r.Status == certificate.Accepted {
-		r.Reopen(k.is.Now)
+		r.Reopen(k.state.Now)
 	}
-	q := &Question{is: questionState{Record: *r, Size: size, Read: record.Sources(was.Read)}, payer: k.host.Books.Payer(r)}
-	q.is.Seen, q.is.Beside, q.is.Informed, q.is.Preceded = certificate.CarryArticles(was.Seen), was.Beside, was.Informed, was.Informed
+	q := &Question{state: questionState{Record: *r, Size: size, Read: record.Sources(was.Read)}, payer: k.host.Books.Payer(r)}
+	q.state.Seen, q.state.Beside, q.state.Informed, q.state.Preceded = certificate.CarryArticles(was.Seen), was.Beside, was.Informed, was.Informed
 	if was.Refuting != nil {
-		q.is.Lapse = &lapse{Reason: was.Refuting.Reason}
-		q.is.Refuting, q.is.Lapse.Cause = certificate.CarryRefuting(was.Refuting)
+		q.state.Lapse = &lapse{Reason: was.Refuting.Reason}
+		q.state.Refuting, q.state.Lapse.Cause = certificate.CarryRefuting(was.Refuting)
 	}
 	if r.Status == certificate.Pending {
-		k.is.Census.Pending++
+		k.state.Census.Pending++
 	} else {
-		k.is.Census.Accepted++
+		k.state.Census.Accepted++
 	}
 	k.dispute(q, r.Disputed())
 	if r.Outcome() == nil || r.Disputed() {
 		k.host.Shelf.Put(bytes.Join([][]byte{[]byte(unheardTable), record.Number(r.Asked.Height), r.ID[:]}, nil), r.ID[:])
-		k.is.Unheard++
+		k.state.Unheard++
 	}
 	q.folder = k.peekFolder(r.Contract)
 	k.shelveQuestion(q)
@@ -54,7 +54,7 @@ func (k *Kernel) LoadQuestion(r *certificate.Question, size int, was *stream.Que
 		if r.Status == certificate.Accepted {
 			d.Admitted = r.Position
 		}
-		d.Due = k.is.Now.Clock
+		d.Due = k.state.Now.Clock
 		k.shelveDocket(q.folder)
 	}
 	k.writeSums()
@@ -64,18 +64,18 @@ func (k *Kernel) LoadQuestion(r *certificate.Question, size int, was *stream.Que
 // Rehear calls again as many of the hearings that an upgrade broke off as a block has time for.
 func (k *Kernel) Rehear() {
 	var spent work
-	for k.is.Unheard > 0 && !spent.over() {
+	for k.state.Unheard > 0 && !spent.over() {
 		var key, id []byte
 		for key, id = range shelving.Under(k.host.Shelf, []byte(unheardTable), nil) {
 			break
 		}
 		k.host.Shelf.Delete(append([]byte(unheardTable), key...))
-		k.is.Unheard--
+		k.state.Unheard--
 		q := k.peek(record.QuestionID(id))
 		k.load(q)
 		spent.takeUp(q)
-		if q.is.Record.Held() == nil {
-			q.is.Record.Reheard = k.is.Now
+		if q.state.Record.Held() == nil {
+			q.state.Record.Reheard = k.state.Now
 		}
 		k.hear(q)
 	}

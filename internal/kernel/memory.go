@@ -25,11 +25,11 @@ const (
 )
 
 func (q *Question) keyIn(table string) []byte {
-	return q.appendKey(make([]byte, 0, len(table)+len(q.is.Record.Contract)), table)
+	return q.appendKey(make([]byte, 0, len(table)+len(q.state.Record.Contract)), table)
 }
 
 func (q *Question) appendKey(to []byte, table string) []byte {
-	return append(append(to, table...), q.is.Record.Contract...)
+	return append(append(to, table...), q.state.Record.Contract...)
 }
 
 func (k *View) recalledBy(q *Question) []Recalled {
@@ -67,32 +67,32 @@ func sourcesOf(subject *contract.Subject, marks []byte) (sources record.Sources)
 
 // recall gives a question what its policy knows of its pages, and the articles that may fall within its dates.
 func (k *Kernel) recall(q *Question, subject *contract.Subject) {
-	q.is.Known, q.is.Recalled = 0, nil
-	if q.is.Record.Limits.Check {
+	q.state.Known, q.state.Recalled = 0, nil
+	if q.state.Record.Limits.Check {
 		return
 	}
-	q.is.Known = sourcesOf(subject, k.pagesOf(q))
+	q.state.Known = sourcesOf(subject, k.pagesOf(q))
 	if t := q.asked.Template(); !t.TakesLinks() && !t.HasPrimary() {
 		return
 	}
 	brief, _ := q.asked.Brief() // It has a subject.
-	weighed := q.is.Record.Weighed()
+	weighed := q.state.Record.Weighed()
 	known := k.recalledBy(q)
 	if len(known) > 0 {
 		latest := slices.MaxFunc(known, func(a, b Recalled) int { return cmp.Compare(a.Unix, b.Unix) })
 		known = append(known, k.archived(q, brief.Articles, latest.Unix)...)
 	}
 	for _, a := range known {
-		isLater := a.Moves > q.is.Record.Edition.Moves
+		isLater := a.Moves > q.state.Record.Edition.Moves
 		matters := a.IsPrimary || brief.Articles.Fits(a.Address) && !brief.Articles.Early(time.UnixMilli(a.Unix))
 		if a.IsForgotten() {
 			matters = brief.Articles != nil && !brief.Articles.Early(time.UnixMilli(a.Unix)) && (!a.ByOwner || q.isOwners()) && !isLater
 		}
 		a.Opposes = a.Opposes || a.Pays && a.Spoke && a.Answered(brief.Prompt) // Whatever the policy, it bounds the same question.
-		binds := a.Opposes && q.mayRise() || a.Overturns && q.is.Record.InReview()
+		binds := a.Opposes && q.mayRise() || a.Overturns && q.state.Record.InReview()
 		mayExpire := !binds && slices.Contains(weighed, a.Address)
 		if matters && !mayExpire && !slices.Contains(brief.Sources, a.Address) {
-			q.is.Recalled = onceWith(q.is.Recalled, a)
+			q.state.Recalled = onceWith(q.state.Recalled, a)
 		}
 	}
 }
@@ -100,30 +100,30 @@ func (k *Kernel) recall(q *Question, subject *contract.Subject) {
 // mayRise reports whether the articles that an appealed answer rests on are what keeps its award down.
 // That is so if the claimant appeals it, or if the payer won it. Otherwise they keep it up, and must void nothing by expiring.
 func (q *Question) mayRise() bool {
-	r := &q.is.Record
+	r := &q.state.Record
 	return r.Stage() == 0 || r.Appeals[r.Stage()-1].Side == certificate.Claimant || q.payerWon()
 }
 
 // payerWon reports whether the answer that stands was found on the payer's appeal.
 func (q *Question) payerWon() bool {
-	won := q.is.Record.Outcome().Appeal
-	return won > 0 && q.is.Record.Appeals[won-1].Side == certificate.Payer
+	won := q.state.Record.Outcome().Appeal
+	return won > 0 && q.state.Record.Appeals[won-1].Side == certificate.Payer
 }
 
 // memorisePages notes the named pages that a round has read, as [Hearing.read] gives them, and forgets those that it has waited for in vain.
 // Two liars can leave that in doubt in a small count. A page is then kept unless the round found only silence: one that they made up costs a wait at most.
 func (k *Kernel) memorisePages(q *Question, h *Hearing, r *certificate.Round, maybe, read record.Sources) {
-	if q.is.Record.Limits.Check {
+	if q.state.Record.Limits.Check {
 		return
 	}
-	if maybe&^read&^q.is.Known != 0 && h.foundReports(r) {
+	if maybe&^read&^q.state.Known != 0 && h.foundReports(r) {
 		read = maybe
 	}
 	var gone record.Sources
 	if k.hasWaited(h, r) && !h.OnWordings() {
-		gone = q.is.Known &^ maybe
+		gone = q.state.Known &^ maybe
 	}
-	if read&^q.is.Known == 0 && gone == 0 {
+	if read&^q.state.Known == 0 && gone == 0 {
 		return
 	}
 	subject, _ := q.asked.Subject() // It has one.
@@ -150,7 +150,7 @@ func (k *Kernel) memorisePages(q *Question, h *Hearing, r *certificate.Round, ma
 	} else {
 		k.host.Shelf.Put(key, marks)
 	}
-	if primary := h.primaryPages(read, k.is.Now.Unix); primary != nil {
+	if primary := h.primaryPages(read, k.state.Now.Unix); primary != nil {
 		k.keepRecalled(q, withRecalled(k.recalledBy(q), primary))
 	}
 }
@@ -166,29 +166,29 @@ func (h *Hearing) foundReports(r *certificate.Round) bool {
 
 // memoriseArticles does the same for articles, once the round has its ruling. One that opposes is not forgotten for having gone.
 func (k *Kernel) memoriseArticles(q *Question, h *Hearing, r *certificate.Round) {
-	if q.is.Record.Limits.Check || len(r.Articles)+len(q.is.Recalled) == 0 {
+	if q.state.Record.Limits.Check || len(r.Articles)+len(q.state.Recalled) == 0 {
 		return
 	}
 	known := k.recalledBy(q)
 	if k.hasWaited(h, r) {
 		known = slices.DeleteFunc(known, func(a Recalled) bool {
 			isAwaited := func(given Recalled) bool { return given.Address == a.Address && !given.Opposes && a.Unix <= given.Unix }
-			return !a.Opposes && slices.ContainsFunc(q.is.Recalled, isAwaited)
+			return !a.Opposes && slices.ContainsFunc(q.state.Recalled, isAwaited)
 		})
 	}
 	brief, _ := q.asked.Brief() // It has a subject.
 	each := q.recollection(r, &brief)
 	var unrefuted []string
 	if r.Appeal > 0 && !r.LeavesAnswer() && !k.hasEvidence(q, r) {
-		unrefuted = q.is.Record.Weighed()
+		unrefuted = q.state.Record.Weighed()
 	}
 	var read []Recalled
-	for i, named := range slices.Concat(r.Articles, q.is.Seen) {
+	for i, named := range slices.Concat(r.Articles, q.state.Seen) {
 		if !named.Relied || named.Address == "" {
 			continue
 		}
 		a := each
-		a.Address, a.Unix, a.Spoke, a.Text = named.Address, k.is.Now.Unix, named.Spoke, named.Text
+		a.Address, a.Unix, a.Spoke, a.Text = named.Address, k.state.Now.Unix, named.Spoke, named.Text
 		if from := datesOf(brief.Articles).First; named.Published != 0 && from < named.Published {
 			a.Superseded = contract.Span{First: from, Last: named.Published - 1}
 		}
@@ -203,7 +203,7 @@ func (k *Kernel) memoriseArticles(q *Question, h *Hearing, r *certificate.Round)
 
 // recollection returns what a round shows of every article that it relied on.
 func (q *Question) recollection(r *certificate.Round, brief *contract.Brief) Recalled {
-	old, t := q.is.Record.Outcome(), q.asked.Template()
+	old, t := q.state.Record.Outcome(), q.asked.Template()
 	upholds := r.Count.Upholds && old != nil
 	isRepeated := r.Count.Verdict == certificate.Repeated
 	if upholds {
@@ -217,7 +217,7 @@ func (q *Question) recollection(r *certificate.Round, brief *contract.Brief) Rec
 	if len(brief.Prompt) <= longestQuestion {
 		a.Question = brief.Prompt
 	}
-	a.ByOwner, a.Moves = q.isOwners() || q.is.ForOwner, q.is.Record.Edition.Moves
+	a.ByOwner, a.Moves = q.isOwners() || q.state.ForOwner, q.state.Record.Edition.Moves
 	a.Overturns = a.Opposes && overturns
 	if old != nil {
 		a.Began = a.Began.Join(old.Began)
@@ -230,10 +230,10 @@ func (q *Question) recollection(r *certificate.Round, brief *contract.Brief) Rec
 	return a
 }
 
-func (q *Question) isOwners() bool { return q.is.Record.Submission.App == q.is.Record.Owner }
+func (q *Question) isOwners() bool { return q.state.Record.Submission.App == q.state.Record.Owner }
 
 func (k *Kernel) hasWaited(h *Hearing, r *certificate.Round) bool {
-	return r.LeavesAnswer() && k.is.Now.Clock >= h.is.Origin.LinksDue
+	return r.LeavesAnswer() && k.state.Now.Clock >= h.state.Origin.LinksDue
 }
 
 func (k *Kernel) keepRecalled(q *Question, all []Recalled) {
@@ -273,17 +273,19 @@ func shareKey(subject [16]byte, recalled []Recalled) [16]byte {
 	return [16]byte(key[:])
 }
 
-func (h *Hearing) shareKey() [16]byte { return shareKey(h.is.Record.Subject, h.is.Origin.Recalled) }
+func (h *Hearing) shareKey() [16]byte {
+	return shareKey(h.state.Record.Subject, h.state.Origin.Recalled)
+}
 
 // sharedWith returns the hearing that a new question joins, or nil. That is the latest, if it is recent enough and waits for every page that the policy knows.
 // If only the latter fails, heeded are the pages that the one which takes its place must wait for too. Or policies would displace each other's for ever.
 func (k *Kernel) sharedWith(q *Question, subject contract.Subject) (_ *Hearing, heeded record.Sources) {
-	r, h, plain := &q.is.Record, k.shared[shareKey(subject.Key, q.is.Recalled)], k.shared[subject.Key]
-	if h == nil || k.is.Now.Age(h.Called()) > r.Limits.MaxAge || plain != nil && plain.Called().Height > h.Called().Height {
+	r, h, plain := &q.state.Record, k.shared[shareKey(subject.Key, q.state.Recalled)], k.shared[subject.Key]
+	if h == nil || k.state.Now.Age(h.Called()) > r.Limits.MaxAge || plain != nil && plain.Called().Height > h.Called().Height {
 		return nil, 0
 	}
-	if k.precedesOverturn(h.ID(), q) || q.is.Known&^h.is.Origin.Read != 0 {
-		return nil, h.is.Origin.Read
+	if k.precedesOverturn(h.ID(), q) || q.state.Known&^h.state.Origin.Read != 0 {
+		return nil, h.state.Origin.Read
 	}
 	return h, 0
 }

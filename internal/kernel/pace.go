@@ -32,7 +32,7 @@ func (w work) over() bool { return w >= work(mostWork) }
 func (w *work) passGap()  { *w += work(gapWork) }
 
 func (w *work) takeUp(q *Question) {
-	*w += work(max(q.asked.Template().Work.Question+time.Duration(q.is.Size)*heldByteWork, leastWork))
+	*w += work(max(q.asked.Template().Work.Question+time.Duration(q.state.Size)*heldByteWork, leastWork))
 }
 
 // A question's price cannot allow for its votes. Its application's own site can make every seat's vote long
@@ -53,8 +53,8 @@ const (
 //
 // The questions take turns at being first, or those that stay undecided would use up either ration at every look.
 func (k *Kernel) Ration(h *Hearing, looked certificate.Clock) (paced bool) {
-	honest := max(len(h.is.Record.Votes)-ballot.Liars(h.Validators()), 0)
-	pairs := time.Duration(honest * len(h.is.Record.Votes))
+	honest := max(len(h.state.Record.Votes)-ballot.Liars(h.Validators()), 0)
+	pairs := time.Duration(honest * len(h.state.Record.Votes))
 	var lenders []*Question
 	for i, q := range h.byTurn() {
 		var price, unpaid time.Duration
@@ -68,20 +68,20 @@ func (k *Kernel) Ration(h *Hearing, looked certificate.Clock) (paced bool) {
 		}
 		q.aside = paced && !k.Held(q)
 		if paced {
-			q.excuse(k.is.Now.Clock - max(looked, q.is.Record.Began().Clock))
+			q.excuse(k.state.Now.Clock - max(looked, q.state.Record.Began().Clock))
 			continue
 		}
 		switch {
 		case price+pairs*dividedWork <= freeCount || k.Held(q):
-		case !k.host.Books.PayCount(&q.is.Record, price):
+		case !k.host.Books.PayCount(&q.state.Record, price):
 			q.aside = i > 0
 		case 2*q.Tally().Agreed.Len() <= q.Tally().Revealed:
-			k.host.Books.PayCount(&q.is.Record, pairs*dividedWork)
+			k.host.Books.PayCount(&q.state.Record, pairs*dividedWork)
 		}
 		if q.aside {
 			continue
 		}
-		q.is.Turn = k.is.Now.Height
+		q.state.Turn = k.state.Now.Height
 		if unpaid > freeCount && !k.Held(q) {
 			k.spent.counting += work(unpaid)
 		}
@@ -94,7 +94,7 @@ const mostLenders = 16
 
 // borrow has a question take its rulings from an earlier one under like terms, and reports whether it has. If not, it may lend its own.
 func (q *Question) borrow(lenders *[]*Question) bool {
-	if q.is.Passed != nil {
+	if q.state.Passed != nil {
 		return false
 	}
 	if slices.ContainsFunc(*lenders, func(from *Question) bool { return q.counting().Borrow(&from.counting().Counter) }) {
@@ -108,15 +108,15 @@ func (q *Question) borrow(lenders *[]*Question) bool {
 
 // priceUnruled returns the price of a hearing's votes for a question that need not rule on them.
 func (h *Hearing) priceUnruled() (price time.Duration) {
-	for _, vote := range h.is.Record.Votes {
-		price += time.Duration(len(vote))*voteByteWork + time.Duration(len(h.is.Record.Votes))*pairWork
+	for _, vote := range h.state.Record.Votes {
+		price += time.Duration(len(vote))*voteByteWork + time.Duration(len(h.state.Record.Votes))*pairWork
 	}
 	return price
 }
 
 // byTurn returns a hearing's questions, and first those that have gone longest without a turn.
 func (h *Hearing) byTurn() []*Question {
-	earlier := func(a, b *Question) int { return cmp.Compare(a.is.Turn, b.is.Turn) }
+	earlier := func(a, b *Question) int { return cmp.Compare(a.state.Turn, b.state.Turn) }
 	if slices.IsSortedFunc(h.waiting, earlier) {
 		return h.waiting
 	}
@@ -125,22 +125,22 @@ func (h *Hearing) byTurn() []*Question {
 
 // votesWork prices the count of a hearing for one question: what its application pays for, and what nobody does.
 func (q *Question) votesWork() (paid, unpaid time.Duration) {
-	h, liars := &q.hearing.is.Record, ballot.Liars(q.hearing.Validators())
-	if q.is.Passed == nil && len(h.Votes) <= liars {
+	h, liars := &q.hearing.state.Record, ballot.Liars(q.hearing.Validators())
+	if q.state.Passed == nil && len(h.Votes) <= liars {
 		return 0, q.priceNewVotes(h)
 	}
-	if q.is.Passed == nil {
+	if q.state.Passed == nil {
 		return q.priceVotes(h, liars)
 	}
 	if q.recount == nil {
-		q.priceRecount(q.is.Passed.Hearing)
+		q.priceRecount(q.state.Passed.Hearing)
 	}
 	return 0, *q.recount
 }
 
 // earlierWork prices the count of the split that a hearing follows, which each of its questions makes too.
 func (h *Hearing) earlierWork() (price time.Duration) {
-	if r := h.is.Record.Earlier; r != nil {
+	if r := h.state.Record.Earlier; r != nil {
 		for _, vote := range r.Votes {
 			price += time.Duration(len(vote))*(voteByteWork+contract.CheckedByteWork) + time.Duration(len(r.Votes))*dividedWork
 		}
@@ -188,7 +188,7 @@ func (q *Question) priceRecount(passed *certificate.Hearing) {
 
 // excuse keeps a wait from using up a question's patience, but not for ever.
 func (q *Question) excuse(wait certificate.Clock) {
-	q.is.KeptWaiting += max(min(wait, mostQueued-q.is.KeptWaiting), 0)
+	q.state.KeptWaiting += max(min(wait, mostQueued-q.state.KeptWaiting), 0)
 }
 
 // Aside reports whether the last Ration of its hearing set a question aside.

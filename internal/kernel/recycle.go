@@ -78,7 +78,7 @@ func (h *Hearing) roomForVotes() *votesRoom {
 
 func (h *Hearing) releaseVotesRoom() {
 	if room := h.votesRoom; room != nil {
-		h.is.Record.Adopt(new(certificate.VoteList))
+		h.state.Record.Adopt(new(certificate.VoteList))
 		h.gists, h.votesRoom = nil, nil
 		votesRooms.Put(room)
 	}

@@ -66,7 +66,7 @@ func (s Stub) placeKey(contract string) []byte {
 
 // peek returns an open question, or nil. It must be loaded before it is changed.
 func (k *View) peek(id record.QuestionID) *Question {
-	if q := k.questions[id]; q != nil || k.is.Census.Shelved == 0 {
+	if q := k.questions[id]; q != nil || k.state.Census.Shelved == 0 {
 		return q
 	}
 	if start := k.host.Shelf.Get(idKey(id)); start != nil {
@@ -76,7 +76,7 @@ func (k *View) peek(id record.QuestionID) *Question {
 }
 
 func (k *View) peekAt(f *folder, position uint64) *Question {
-	if q := f.at(position); q != nil || k.is.Census.Shelved == 0 {
+	if q := f.at(position); q != nil || k.state.Census.Shelved == 0 {
 		return q
 	}
 	if address := k.placedAt(f.contract, position).address; address != nil {
@@ -92,7 +92,7 @@ type placed struct {
 }
 
 func (q *Question) appendPlaced(address []byte) []byte {
-	r := &q.is.Record
+	r := &q.state.Record
 	if r.Status != certificate.Accepted || r.Disputed() {
 		return address
 	}
@@ -109,12 +109,12 @@ func (k *View) placedAt(contract string, position uint64) placed {
 }
 
 func (k *View) read(address []byte) *Question {
-	return &Question{is: *shelving.Decode[questionState](k.host.Shelf.Get(questionKey(address)))}
+	return &Question{state: *shelving.Decode[questionState](k.host.Shelf.Get(questionKey(address)))}
 }
 
 // load brings a question into memory, unless it is there.
 func (k *Kernel) load(q *Question) {
-	r := &q.is.Record
+	r := &q.state.Record
 	if q.inMemory {
 		return
 	}
@@ -126,7 +126,7 @@ func (k *Kernel) load(q *Question) {
 	if record.IsHolder(r.Submission.App) {
 		k.host.Shelf.Delete(append(heldKeyPrefix(r.Submission.Key), r.ID[:]...))
 	}
-	k.host.Books.Load(r, q.is.Size)
+	k.host.Books.Load(r, q.state.Size)
 	if q.asked == nil { // It was not read ahead.
 		q.asked = k.host.Books.Case(r)
 	}
@@ -134,14 +134,14 @@ func (k *Kernel) load(q *Question) {
 }
 
 func (k *Kernel) remember(q *Question) {
-	q.asked = k.host.Books.Case(&q.is.Record)
+	q.asked = k.host.Books.Case(&q.state.Record)
 	k.lodge(q)
 }
 
 // rest puts a question on the shelf, unless it will soon be needed.
 func (k *Kernel) rest(q *Question) {
-	r := &q.is.Record
-	if q.hearing != nil || r.Status.Ended() || q.is.Waits == 0 && r.Limits.Window <= nearTime && k.peekDocket(q.folder).nears(r.Position) {
+	r := &q.state.Record
+	if q.hearing != nil || r.Status.Ended() || q.state.Waits == 0 && r.Limits.Window <= nearTime && k.peekDocket(q.folder).nears(r.Position) {
 		return
 	}
 	k.forget(q)
@@ -149,10 +149,10 @@ func (k *Kernel) rest(q *Question) {
 }
 
 func (k *Kernel) shelveQuestion(q *Question) {
-	r := &q.is.Record
+	r := &q.state.Record
 	stub := k.countOnShelf(q, +1)
 	address := stub.address()
-	k.host.Shelf.Put(questionKey(address), record.Encode(&q.is))
+	k.host.Shelf.Put(questionKey(address), record.Encode(&q.state))
 	k.host.Shelf.Put(idKey(r.ID), address[:idAt])
 	k.host.Shelf.Put(stub.placeKey(r.Contract), q.appendPlaced(address))
 	if record.IsHolder(r.Submission.App) {

@@ -47,15 +47,15 @@ type CaseOf func(*certificate.Question) (*contract.Case, error)
 
 // ReadDue reads for the next block, given its clock. It changes nothing, and may run beside whatever else only reads.
 func (k *Kernel) ReadDue(clock certificate.Clock, caseOf CaseOf, workers Workers) *DueShelf {
-	if k.is.ShelvedDockets == 0 {
+	if k.state.ShelvedDockets == 0 {
 		return nil
 	}
 	read := &DueShelf{clock: clock, contracts: k.dueOnShelf(clock)}
 	for _, contract := range read.contracts {
 		read.due = append(read.due, dueDocket{contract: contract})
 	}
-	for _, id := range k.is.Undated {
-		if q := k.questions[id]; q != nil && q.is.Record.Limits.Window > nearTime && q.folder.docket == nil && !q.folder.knowsShelf {
+	for _, id := range k.state.Undated {
+		if q := k.questions[id]; q != nil && q.state.Record.Limits.Window > nearTime && q.folder.docket == nil && !q.folder.knowsShelf {
 			read.asked = append(read.asked, askedDocket{folder: q.folder})
 		}
 	}
@@ -93,9 +93,9 @@ func (k *Kernel) readDocket(d *dueDocket, clock certificate.Clock, caseOf CaseOf
 			return
 		}
 		q := place.question
-		if asked, err := caseOf(&q.is.Record); err == nil { // Otherwise the block will meet the same error.
+		if asked, err := caseOf(&q.state.Record); err == nil { // Otherwise the block will meet the same error.
 			q.asked = asked
-			q.found = q.ruled(q.is.Record.Outcome()).Answer
+			q.found = q.ruled(q.state.Record.Outcome()).Answer
 		}
 	}
 }
@@ -113,15 +113,15 @@ func (k *Kernel) Expect(read *DueShelf) {
 
 // dueNow is [View.dueOnShelf] as the block ends. What was read ahead may have more, but those have been loaded meanwhile.
 func (k *Kernel) dueNow() []string {
-	if read := &k.readAhead; read.clock == k.is.Now.Clock && len(read.contracts) < mostTakenUp {
+	if read := &k.readAhead; read.clock == k.state.Now.Clock && len(read.contracts) < mostTakenUp {
 		return read.contracts
 	}
-	return k.dueOnShelf(k.is.Now.Clock)
+	return k.dueOnShelf(k.state.Now.Clock)
 }
 
 // peekDocket is the View's, but may spare the disk.
 func (k *Kernel) peekDocket(f *folder) *docket {
-	if f.docket != nil || k.is.ShelvedDockets == 0 {
+	if f.docket != nil || k.state.ShelvedDockets == 0 {
 		return f.docket
 	} else if f.knowsShelf {
 		return f.onShelf
@@ -154,14 +154,14 @@ func (k *Kernel) placeAhead(contract string, position uint64) *duePlace {
 
 // forgetPlace must hear of each question that is loaded.
 func (k *Kernel) forgetPlace(q *Question) {
-	if place := k.placeAhead(q.is.Record.Contract, q.is.Record.Position); place != nil {
+	if place := k.placeAhead(q.state.Record.Contract, q.state.Record.Position); place != nil {
 		place.address, place.question = nil, nil
 	}
 }
 
 // peekHead is [View.peekAt] for settling. In place of a question on the shelf that only waits for its window, it returns when that ends.
 func (k *Kernel) peekHead(f *folder, position uint64) (_ *Question, until certificate.Clock) {
-	if q := f.at(position); q != nil || k.is.Census.Shelved == 0 {
+	if q := f.at(position); q != nil || k.state.Census.Shelved == 0 {
 		return q, 0
 	}
 	place := k.placeAhead(f.contract, position)
@@ -171,7 +171,7 @@ func (k *Kernel) peekHead(f *folder, position uint64) (_ *Question, until certif
 	switch {
 	case place.address == nil:
 		return nil, 0
-	case place.until > k.is.Now.Clock:
+	case place.until > k.state.Now.Clock:
 		return nil, place.until
 	case place.question != nil:
 		return place.question, 0

@@ -20,7 +20,7 @@ func timerKey(due certificate.Clock, contract string) []byte {
 
 // peekDocket returns a contract's docket, or nil. It must be loaded before it is changed.
 func (k *View) peekDocket(f *folder) *docket {
-	if d := f.docket; d != nil || k.is.ShelvedDockets == 0 {
+	if d := f.docket; d != nil || k.state.ShelvedDockets == 0 {
 		return d
 	}
 	return shelving.Decode[docket](k.host.Shelf.Get(docketKey(f.contract)))
@@ -35,7 +35,7 @@ func (k *Kernel) loadDocket(f *folder) *docket {
 	k.forgetDocket(f)
 	k.host.Shelf.Delete(docketKey(f.contract))
 	f.setDocket(*d)
-	k.is.ShelvedDockets--
+	k.state.ShelvedDockets--
 	if d.Due > 0 {
 		k.host.Shelf.Delete(timerKey(d.Due, f.contract))
 	}
@@ -70,7 +70,7 @@ func (t timer) before(u timer) bool {
 
 func (k *Kernel) timerIsDue() bool {
 	first, ok := k.timers.Min()
-	return ok && first.due <= k.is.Now.Clock
+	return ok && first.due <= k.state.Now.Clock
 }
 
 func (k *Kernel) setTimer(f *folder, due certificate.Clock) {
@@ -84,14 +84,14 @@ func (k *Kernel) setTimer(f *folder, due certificate.Clock) {
 // arm starts a docket's timer if that is due in this block. Otherwise restDockets will, here or on the shelf.
 func (k *Kernel) arm(f *folder) {
 	k.stirred = append(k.stirred, f)
-	if due := f.docket.Due; 0 < due && due <= k.is.Now.Clock {
+	if due := f.docket.Due; 0 < due && due <= k.state.Now.Clock {
 		k.timers.ReplaceOrInsert(f.timer())
 	}
 }
 
 // loadDue loads the dockets whose timers are due, as many as a block can settle.
 func (k *Kernel) loadDue() {
-	if k.is.ShelvedDockets == 0 {
+	if k.state.ShelvedDockets == 0 {
 		return
 	}
 	for _, contract := range k.dueNow() {
@@ -116,11 +116,11 @@ func (k *View) dueOnShelf(clock certificate.Clock) (contracts []string) {
 func (k *Kernel) restDockets() {
 	for _, f := range k.stirred {
 		d := f.docket
-		if d == nil || d.rested == k.is.Now.Height {
+		if d == nil || d.rested == k.state.Now.Height {
 			continue
 		}
 		head := f.at(d.Head)
-		d.rested = k.is.Now.Height
+		d.rested = k.state.Now.Height
 		k.noteStall(f, d, head == nil)
 		switch {
 		case head == nil || !head.inMemory:
@@ -136,7 +136,7 @@ func (k *Kernel) restDockets() {
 // When it comes to be, all of its questions that are not being heard go on the shelf.
 func (k *Kernel) noteStall(f *folder, d *docket, headless bool) {
 	was := d.Stalled
-	d.Stalled = headless && (d.Due == 0 || d.Due > k.is.Now.Clock+nearTime) || k.host.Books.Held(f.contract)
+	d.Stalled = headless && (d.Due == 0 || d.Due > k.state.Now.Clock+nearTime) || k.host.Books.Held(f.contract)
 	if was || !d.Stalled {
 		return
 	}
@@ -156,6 +156,6 @@ func (k *Kernel) shelveDocket(f *folder) {
 		k.host.Shelf.Put(timerKey(due, f.contract), []byte{1})
 	}
 	k.dropDocket(f)
-	k.is.ShelvedDockets++
+	k.state.ShelvedDockets++
 	k.host.Books.Rest(f.contract)
 }

@@ -112,12 +112,12 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 	if !k.movable(h) || len(h.waiting) == 0 {
 		return
 	}
-	first := h.is.Parked.IsZero()
+	first := h.state.Parked.IsZero()
 	if first {
-		h.is.Parked = k.is.Now
+		h.state.Parked = k.state.Now
 	}
-	h.is.Trouble, h.is.Lacked = why, h.lacked()
-	h.is.Origin.Seen, h.served = h.seen(h.waiting[0]), nil
+	h.state.Trouble, h.state.Lacked = why, h.lacked()
+	h.state.Origin.Seen, h.served = h.seen(h.waiting[0]), nil
 	if why != record.Well {
 		h.noteDowntime(due)
 	}
@@ -127,18 +127,18 @@ func (k *Kernel) Park(h *Hearing, due certificate.Clock, why record.Trouble) {
 	tickets, listed := k.tickets(h, due)
 	for _, t := range tickets {
 		k.enqueue(&t)
-		h.is.Tickets++
-		if q := h.waiting[0]; q.is.Record.Stage() > 0 && t.Listed {
+		h.state.Tickets++
+		if q := h.waiting[0]; q.state.Record.Stage() > 0 && t.Listed {
 			k.host.Shelf.Put(rearKey(q.place()), ticketKey(t.Waiting[0]))
 		}
 	}
 	k.leave(h)
-	now := k.is.Now.Clock
+	now := k.state.Now.Clock
 	for _, q := range h.waiting {
 		if first {
-			k.notify(Parked, q, q.is.Record.Stage())
+			k.notify(Parked, q, q.state.Record.Stage())
 		}
-		q.hearing, q.is.Stay = nil, stay{Since: now, Due: max(due, now), Outage: k.is.Outage, Ticket: listed[q], Held: k.Held(q)}
+		q.hearing, q.state.Stay = nil, stay{Since: now, Due: max(due, now), Outage: k.state.Outage, Ticket: listed[q], Held: k.Held(q)}
 		k.rest(q)
 	}
 	h.waiting = nil
@@ -160,26 +160,26 @@ func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket, l
 		rank, since := k.rankOf(q)
 		line, turn := Line{Payer: k.WaitsAs(q), Rank: rank}, due
 		if k.Held(q) {
-			line.Contract = q.is.Record.Contract
+			line.Contract = q.state.Record.Contract
 		}
-		if due <= k.is.Now.Clock {
+		if due <= k.state.Now.Clock {
 			turn = since
 		}
-		mayMove := rank != Front || q.is.Record.Held() != nil // see [Kernel.wake]
-		lists := q.is.Record.Position > 0 && mayMove
+		mayMove := rank != Front || q.state.Record.Held() != nil // see [Kernel.wake]
+		lists := q.state.Record.Position > 0 && mayMove
 		if i, has := places[line]; !has || len(tickets[i].Waiting) >= mostListed && (lists || tickets[i].Listed) {
 			places[line] = len(tickets)
-			tickets = append(tickets, ticket{Line: line, Place: [orders]certificate.Clock{turn, q.Deadline()}, Queued: due <= k.is.Now.Clock, Hearing: h.ID()})
+			tickets = append(tickets, ticket{Line: line, Place: [orders]certificate.Clock{turn, q.Deadline()}, Queued: due <= k.state.Now.Clock, Hearing: h.ID()})
 		}
 		t := &tickets[places[line]]
 		t.Place[ByTurn], t.Place[ByDeadline] = min(t.Place[ByTurn], turn), min(t.Place[ByDeadline], q.Deadline())
-		if (q.is.HeadStart > 0 || line.Rank == Middle) && !t.Queued {
+		if (q.state.HeadStart > 0 || line.Rank == Middle) && !t.Queued {
 			t.Place[BySeniority] = min(cmp.Or(t.Place[BySeniority], since), since)
 		}
-		if q.is.HeadStart > 0 {
-			t.Place[ByRecency] = max(t.Place[ByRecency], math.MaxInt64-q.is.Record.Asked.Clock)
+		if q.state.HeadStart > 0 {
+			t.Place[ByRecency] = max(t.Place[ByRecency], math.MaxInt64-q.state.Record.Asked.Clock)
 		}
-		t.Waiting, t.Bytes = append(t.Waiting, q.is.Record.ID), t.Bytes+q.is.Size
+		t.Waiting, t.Bytes = append(t.Waiting, q.state.Record.ID), t.Bytes+q.state.Size
 		if lists {
 			t.Listed, listed[q] = true, new(t.Waiting[0])
 		}
@@ -190,7 +190,7 @@ func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket, l
 // WaitsAs names the payer whose line and share a question uses. That is its own, unless it is under appeal
 // by another application that has appealed many of that payer's, and could otherwise fill its line.
 func (k *View) WaitsAs(q *Question) string {
-	if r := &q.is.Record; r.Stage() > 0 && !r.InReview() {
+	if r := &q.state.Record; r.Stage() > 0 && !r.InReview() {
 		if app := r.Appeals[r.Stage()-1].App; app != q.side() && record.HolderKey(app) == nil && !k.host.Books.AppealsFew(app, q.payer) {
 			return k.host.Books.AppealsPayer(app, q.payer)
 		}
@@ -203,7 +203,7 @@ func (k *Kernel) rankOf(q *Question) (Rank, certificate.Clock) {
 	if k.holdsOthersUp(q) {
 		return Front, q.Since()
 	}
-	if r := &q.is.Record; r.Position > 0 {
+	if r := &q.state.Record; r.Position > 0 {
 		if d := k.peekDocket(k.folderOf(q)); d.holdsAHolderUp(q) {
 			return Middle, d.HolderSince
 		}
@@ -215,7 +215,7 @@ func (k *Kernel) rankOf(q *Question) (Rank, certificate.Clock) {
 // line. Two kinds cannot be had in any number: the appeals of an application that has few, and what another application has asked behind.
 // An appeal of a holder's question is left out, since a payer could then pass all of its holders with junk.
 func (k *Kernel) holdsOthersUp(q *Question) bool {
-	r := &q.is.Record
+	r := &q.state.Record
 	if r.Stage() > 0 && !q.isHolders() && k.host.Books.AppealsFew(r.Appeals[r.Stage()-1].App, q.payer) {
 		return true
 	}
@@ -228,7 +228,7 @@ func rearKey(p place) []byte        { return binary.BigEndian.AppendUint64(rearO
 // bringForward moves a contract's parked appeals to the front of their lines, if another side has since taken a position behind them.
 // It reports whether it ran out of time.
 func (k *Kernel) bringForward(contract string, d *docket) bool {
-	if d.LastOther < d.Head || k.is.Census.Parked == 0 {
+	if d.LastOther < d.Head || k.state.Census.Parked == 0 {
 		return false
 	}
 	var keys [][]byte
@@ -256,15 +256,15 @@ func (k *Kernel) bringForward(contract string, d *docket) bool {
 
 // bringHeadForward moves the ticket of the question at a docket's head, if that is parked and has since come to deserve a better place.
 func (k *Kernel) bringHeadForward(q *Question) {
-	if q.is.Stay.Ticket == nil {
+	if q.state.Stay.Ticket == nil {
 		return
 	}
-	q.payer = k.host.Books.Payer(&q.is.Record)
+	q.payer = k.host.Books.Payer(&q.state.Record)
 	rank, since := k.rankOf(q)
 	if rank == Rear {
 		return
 	}
-	t, by := shelving.Decode[ticket](k.host.Shelf.Get(ticketKey(*q.is.Stay.Ticket))), BySeniority
+	t, by := shelving.Decode[ticket](k.host.Shelf.Get(ticketKey(*q.state.Stay.Ticket))), BySeniority
 	k.spent.settling += work(leastWork + time.Duration(len(t.Waiting))*listedWork)
 	if t.Queued {
 		by = ByTurn
@@ -280,14 +280,14 @@ func (k *Kernel) bringHeadForward(q *Question) {
 	k.enqueue(t)
 }
 
-func (q *Question) isHolders() bool { return record.HolderKey(q.is.Record.Submission.App) != nil }
+func (q *Question) isHolders() bool { return record.HolderKey(q.state.Record.Submission.App) != nil }
 
 // side names the application that asked a question. Holders and watches count as the owner, which can make any number of them.
 func (q *Question) side() string {
-	if q.payer == q.is.Record.Submission.App {
+	if q.payer == q.state.Record.Submission.App {
 		return q.payer
 	}
-	return q.is.Record.Owner
+	return q.state.Record.Owner
 }
 
 func (k *Kernel) enqueue(t *ticket) {
@@ -306,8 +306,8 @@ func (k *Kernel) dequeue(t *ticket) {
 }
 
 func (k *Kernel) count(t *ticket, n int) {
-	k.is.Census.Parked += n * len(t.Waiting)
-	l := k.is.Lines[t.Line]
+	k.state.Census.Parked += n * len(t.Waiting)
+	l := k.state.Lines[t.Line]
 	l.Hearings += n
 	if t.Queued {
 		l.Queued += n
@@ -318,42 +318,42 @@ func (k *Kernel) count(t *ticket, n int) {
 	if t.Place[ByRecency] != 0 {
 		l.Recent += n
 	}
-	k.is.Lines[t.Line] = l
+	k.state.Lines[t.Line] = l
 	if l.Hearings == 0 {
-		delete(k.is.Lines, t.Line)
+		delete(k.state.Lines, t.Line)
 	}
 }
 
 // Lines returns, in order, those that have hearings and are not standing still.
 func (k *View) Lines() []Line {
-	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(k.is.Lines), Line.compare), func(l Line) bool {
+	return slices.DeleteFunc(slices.SortedFunc(maps.Keys(k.state.Lines), Line.compare), func(l Line) bool {
 		return l.Contract != "" && k.host.Books.Held(l.Contract)
 	})
 }
 
 // Queued counts the hearings in a payer's line that wait for nothing but their turn.
-func (k *View) Queued(payer string) int { return k.is.Lines[Line{Payer: payer}].Queued }
+func (k *View) Queued(payer string) int { return k.state.Lines[Line{Payer: payer}].Queued }
 
 // HasSeniors reports whether any in a line stand [BySeniority].
-func (k *View) HasSeniors(line Line) bool { return k.is.Lines[line].Senior > 0 }
+func (k *View) HasSeniors(line Line) bool { return k.state.Lines[line].Senior > 0 }
 
 // HasRecent reports whether any in a line stand [ByRecency].
-func (k *View) HasRecent(line Line) bool { return k.is.Lines[line].Recent > 0 }
+func (k *View) HasRecent(line Line) bool { return k.state.Lines[line].Recent > 0 }
 
 // Owes reports whether a payer's line must stand still until it has paid for its last turns.
 func (k *View) Owes(payer string) bool { return k.host.Books.Owes(payer) }
 
 // NoteOutage is a move: it says that too few validators have been able to work since the last block.
-func (k *Kernel) NoteOutage() { k.is.Outage += k.is.Now.Clock - k.is.Elapsed.Clock }
+func (k *Kernel) NoteOutage() { k.state.Outage += k.state.Now.Clock - k.state.Elapsed.Clock }
 
 // keptWaiting returns for how long a question has been due, and passed over by a network that could work.
 // That is no fault, so it uses up no patience. Nor does an outage during a quarantine, when it could not have been heard anyway.
 func (k *View) keptWaiting(q *Question) certificate.Clock {
-	s, last := q.is.Stay, k.is.Elapsed.Clock
+	s, last := q.state.Stay, k.state.Elapsed.Clock
 	if s.Held || k.Held(q) {
 		return max(last-s.Due, 0)
 	}
-	return max(min(last-s.Due, last-s.Since-(k.is.Outage-s.Outage)), 0)
+	return max(min(last-s.Due, last-s.Since-(k.state.Outage-s.Outage)), 0)
 }
 
 // A Turn is what came of serving a line.
@@ -370,7 +370,7 @@ func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
 	var keys [][]byte
 	resting := 0
 	for key := range shelving.Under(k.host.Shelf, line.prefix(by), nil) {
-		rests := certificate.Clock(binary.BigEndian.Uint64(key[8:])) > k.is.Now.Clock
+		rests := certificate.Clock(binary.BigEndian.Uint64(key[8:])) > k.state.Now.Clock
 		if len(keys) > max(most, 0) || resting > mostResting || rests && by.isByTime() {
 			break
 		} else if rests {
@@ -379,7 +379,7 @@ func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
 		}
 		keys = append(keys, bytes.Clone(key))
 	}
-	lines, spent := work(len(k.is.Lines)), work(0)
+	lines, spent := work(len(k.state.Lines)), work(0)
 	for i, key := range keys {
 		turn.Next = certificate.Clock(binary.BigEndian.Uint64(key))
 		if i >= most || (lines * spent).over() {
@@ -412,17 +412,17 @@ func (k *View) parked(id record.HearingID) *savedHearing {
 // rejoin brings a ticket's questions back to their hearing.
 func (k *Kernel) rejoin(h *Hearing, t *ticket, spent *work) {
 	k.dequeue(t)
-	h.is.Tickets--
+	h.state.Tickets--
 	for _, id := range t.Waiting {
 		q := k.peek(id)
 		k.load(q)
-		if q.is.Record.Stage() > 0 && t.Listed {
+		if q.state.Record.Stage() > 0 && t.Listed {
 			k.host.Shelf.Delete(rearKey(q.place()))
 		}
-		q.noteUntried(k.is.Elapsed.Clock, h.is.Trouble)
-		q.is.KeptWaiting, q.is.Stay = q.is.KeptWaiting+k.keptWaiting(q), stay{}
-		if q.is.Record.Held() == nil && q.LinksDue() > h.is.Origin.LinksDue { // An appeal's hearing has one question.
-			h.is.Origin.LinksDue, h.served = q.LinksDue(), nil
+		q.noteUntried(k.state.Elapsed.Clock, h.state.Trouble)
+		q.state.KeptWaiting, q.state.Stay = q.state.KeptWaiting+k.keptWaiting(q), stay{}
+		if q.state.Record.Held() == nil && q.LinksDue() > h.state.Origin.LinksDue { // An appeal's hearing has one question.
+			h.state.Origin.LinksDue, h.served = q.LinksDue(), nil
 		}
 		spent.takeUp(q)
 		k.attach(h, q)
@@ -433,13 +433,13 @@ func (k *Kernel) rejoin(h *Hearing, t *ticket, spent *work) {
 // resume takes a hearing off the shelf.
 func (k *Kernel) resume(h *Hearing) {
 	k.host.Shelf.Delete(hearingKey(h.ID()))
-	h.noteDowntime(k.is.Now.Clock) // An outage may have kept it long after it was due.
-	h.is.Resumed, h.is.Record.Lacks = k.is.Now.Height, h.is.Record.Lacks.Stale()
-	k.enter(h, k.host.Books.Case(h.is.Origin.Asker))
-	for i := range h.is.Record.Seats {
+	h.noteDowntime(k.state.Now.Clock) // An outage may have kept it long after it was due.
+	h.state.Resumed, h.state.Record.Lacks = k.state.Now.Height, h.state.Record.Lacks.Stale()
+	k.enter(h, k.host.Books.Case(h.state.Origin.Asker))
+	for i := range h.state.Record.Seats {
 		if kind, owes := h.owed(i); owes {
-			h.is.Record.Seats[i].Trouble, h.steps[i].since = record.Well, k.is.Now.Clock
-			h.steps[i].follow(&h.is.Record.Seats[i])
+			h.state.Record.Seats[i].Trouble, h.steps[i].since = record.Well, k.state.Now.Clock
+			h.steps[i].follow(&h.state.Record.Seats[i])
 			k.assign(h, i, kind)
 		}
 	}

@@ -54,7 +54,7 @@ func (k *View) ShelvedOn(contract string, from Stub) iter.Seq[Stub] {
 // HearingsOver reports whether all the hearings from one number up to another have been called, and will ask no more of their seats.
 func (k *View) HearingsOver(first, last record.HearingID) bool {
 	for id := first; id <= last; id++ {
-		if id > k.is.LastHearing || k.hearings.get(id) != nil {
+		if id > k.state.LastHearing || k.hearings.get(id) != nil {
 			return false
 		}
 	}

@@ -50,7 +50,7 @@ func (s *Sum) Add(more *Sum) {
 
 // classOf returns the zero class for a watch's check, which is in no list.
 func (k *View) classOf(q *Question) (c Class) {
-	r := &q.is.Record
+	r := &q.state.Record
 	if r.Limits.Check {
 		return c
 	}
@@ -59,7 +59,7 @@ func (k *View) classOf(q *Question) (c Class) {
 	if !record.IsHolder(r.Submission.App) {
 		c.Asker = r.Submission.App
 	}
-	c.Parked = r.Held() != nil || q.is.Waits != 0 && (q.hearing == nil || q.hearing.WasParked())
+	c.Parked = r.Held() != nil || q.state.Waits != 0 && (q.hearing == nil || q.hearing.WasParked())
 	if r.Status == certificate.Accepted {
 		outcome := r.Outcome()
 		c.Accepted, c.Awarded, c.Note, c.Inconclusive = true, outcome.Ruling.Award > 0, r.Notes(), contract.IsInconclusive(outcome.Answer)
@@ -69,7 +69,7 @@ func (k *View) classOf(q *Question) (c Class) {
 
 // sum returns what a question adds to its class, or with a sign of -1 what it takes away by leaving.
 func (q *Question) sum(sign int) Sum {
-	r, s := &q.is.Record, noSum
+	r, s := &q.state.Record, noSum
 	s.Count, s.Tokens = sign, record.Tokens{Input: uint64(sign) * r.Tokens.Input, Output: uint64(sign) * r.Tokens.Output}
 	if r.Status == certificate.Accepted {
 		s.Awarded = record.AmountOf(int64(sign) * r.Outcome().Ruling.Award)
@@ -119,7 +119,7 @@ type change struct {
 
 // countOnShelf notes that a question goes on the shelf, or with a sign of -1 that it comes off. It returns the question's stub.
 func (k *Kernel) countOnShelf(q *Question, sign int) Stub {
-	s, r, class := &k.sums, &q.is.Record, k.classOf(q)
+	s, r, class := &k.sums, &q.state.Record, k.classOf(q)
 	if s.classes == nil {
 		s.classes, s.places = map[Class]*encodedClass{}, map[cell]int{}
 	}
@@ -132,7 +132,7 @@ func (k *Kernel) countOnShelf(q *Question, sign int) Stub {
 		sum := q.sum(sign)
 		s.add(cell{encoded, 0, r.Asked.Height}, &sum)
 	}
-	k.is.Census.Shelved += sign
+	k.state.Census.Shelved += sign
 	return Stub{r.ID, r.Asked.Height, r.Position, encoded.tag}
 }
 
@@ -189,7 +189,7 @@ type Shelved struct {
 
 // Search stops early if Visit returns false.
 func (k *View) Search(s Search) {
-	if k.is.Census.Shelved > 0 {
+	if k.state.Census.Shelved > 0 {
 		k.searchLevel(&s, sumLevels-1, math.MaxUint64, 0, nil)
 	}
 }
@@ -280,17 +280,17 @@ type Classed struct {
 	Sum   Sum
 }
 
-func (k *View) classed(q *Question) Classed { return Classed{&q.is.Record, k.classOf(q), q.sum(1)} }
+func (k *View) classed(q *Question) Classed { return Classed{&q.state.Record, k.classOf(q), q.sum(1)} }
 
 // Decode reads a question that a search has found.
 func (k *View) Decode(s Shelved) Classed {
-	return k.classed(&Question{is: *shelving.Decode[questionState](s.row)})
+	return k.classed(&Question{state: *shelving.Decode[questionState](s.row)})
 }
 
 // ClassedInMemory is [View.InMemory] with classes, and without the watches' checks.
 func (k *View) ClassedInMemory(yield func(Classed) bool) {
 	for _, q := range k.questions {
-		if !q.undated && !q.is.Record.Limits.Check && !yield(k.classed(q)) {
+		if !q.undated && !q.state.Record.Limits.Check && !yield(k.classed(q)) {
 			return
 		}
 	}

@@ -23,9 +23,9 @@ type preamble struct {
 // which is done as the pieces are read, and may run beside the kernel. A hearing costs as little to encode as to copy.
 func (k *Kernel) Freeze(workers Workers) iter.Seq[[]byte] {
 	live := k.Hearings()
-	first := preamble{State: k.is, Questions: len(k.questions), Hearings: len(live)}
-	first.State.Keyed, first.State.Turns = slices.Clone(k.is.Keyed), slices.Clone(k.is.Turns)
-	first.State.Lines, first.State.Leads = maps.Clone(k.is.Lines), append([]lead{}, k.is.Leads...)
+	first := preamble{State: k.state, Questions: len(k.questions), Hearings: len(live)}
+	first.State.Keyed, first.State.Turns = slices.Clone(k.state.Keyed), slices.Clone(k.state.Turns)
+	first.State.Lines, first.State.Leads = maps.Clone(k.state.Lines), append([]lead{}, k.state.Leads...)
 	var dockets []contractsDocket
 	var questions [][]questionState
 	var hearings [][]byte
@@ -86,7 +86,7 @@ func copyQuestions(part []*Question) []questionState {
 	prefetch.Each(len(part),
 		func(i int) { prefetch.Value(part[i]) },
 		func(i int) {
-			copies[i] = part[i].is
+			copies[i] = part[i].state
 			copies[i].Record.Appeals = slices.Clone(copies[i].Record.Appeals)
 		})
 	return copies
@@ -137,8 +137,8 @@ func Restore(host Host, snapshot []byte) (_ *Kernel, rest []byte, err error) {
 		first.State.Rosters[i] = certificate.NewRoster(r.Members, r.Committee)
 	}
 	k := New(host, first.State.Rosters[0])
-	k.is = first.State
-	k.is.Dockets = nil
+	k.state = first.State
+	k.state.Dockets = nil
 	for contract, d := range first.State.Dockets {
 		f := k.openFolder(contract)
 		f.setDocket(*d)
@@ -149,7 +149,7 @@ func Restore(host Host, snapshot []byte) (_ *Kernel, rest []byte, err error) {
 	var records certificate.Series
 	for range first.Questions {
 		q := new(Question)
-		rest, err = record.DecodeFirst(rest, &q.is)
+		rest, err = record.DecodeFirst(rest, &q.state)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -157,10 +157,10 @@ func Restore(host Host, snapshot []byte) (_ *Kernel, rest []byte, err error) {
 		if err != nil {
 			return nil, nil, err
 		}
-		q.is.Record, rest = *whole, after
+		q.state.Record, rest = *whole, after
 		k.remember(q)
 	}
-	for _, id := range k.is.Undated {
+	for _, id := range k.state.Undated {
 		k.questions[id].undated = true
 	}
 	for range first.Hearings {
@@ -170,7 +170,7 @@ func Restore(host Host, snapshot []byte) (_ *Kernel, rest []byte, err error) {
 			return nil, nil, err
 		}
 		h := saved.restore(k.slabs)
-		k.enter(h, host.Books.Case(h.is.Origin.Asker))
+		k.enter(h, host.Books.Case(h.state.Origin.Asker))
 		for _, id := range saved.Waiting {
 			k.attach(h, k.questions[id])
 		}

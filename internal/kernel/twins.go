@@ -104,23 +104,23 @@ func (v *verdict) awardUnder(terms int) (award int64) {
 
 // outdates reports whether a question is a twin whose answer it refutes, and no review or won appeal has begun since.
 func (v *verdict) outdates(asked *contract.Case, q *Question) bool {
-	t, stands := asked.Template(), q.is.Record.Outcome()
+	t, stands := asked.Template(), q.state.Record.Outcome()
 	isTwin := !t.PaysByIncident() || t.SpansMayJoin(stands.Began, v.Fell)
-	return q.is.Informed <= v.Hearing && isTwin && v.refutes(asked, stands)
+	return q.state.Informed <= v.Hearing && isTwin && v.refutes(asked, stands)
 }
 
 // noteFreshAnswer follows an appeal that has been won. If a quorum spoke, the new answer owes nothing to silence, and no earlier verdict outdates it.
 func (q *Question) noteFreshAnswer() {
 	brief, _ := q.asked.Brief() // It has had a subject.
-	if len(q.is.Record.Outcome().Speaking(q.asked.Template())) >= brief.Quorum {
-		q.is.Informed = q.is.Preceded
+	if len(q.state.Record.Outcome().Speaking(q.asked.Template())) >= brief.Quorum {
+		q.state.Informed = q.state.Preceded
 	}
 }
 
 // isOnReportOf reports whether what fell was a twin's own report. One of another part of the incident shows nothing
 // about that. Nor does what only another edition's sources or prompt have given, since the payer alone may have chosen those.
 func (k *View) isOnReportOf(v *verdict, q *Question, asked *contract.Case, isOne func(*report, *contract.Template, *report) bool) bool {
-	twin, ids := q.is.Record, asked.IDs(q.is.Beside)
+	twin, ids := q.state.Record, asked.IDs(q.state.Beside)
 	if v.Edition.Moves != twin.Edition.Moves {
 		twin.Edition, twin.Version = v.Edition, v.Version
 		other, err := k.host.Books.TryCase(&twin)
@@ -130,7 +130,7 @@ func (k *View) isOnReportOf(v *verdict, q *Question, asked *contract.Case, isOne
 		asked = other
 	}
 	own := reportOf(&twin, asked, ids)
-	own.Beside = q.is.Beside
+	own.Beside = q.state.Beside
 	return isOne(&own, asked.Template(), &v.Report)
 }
 
@@ -169,17 +169,19 @@ func (k *Kernel) keepVerdict(q *Question, v verdict) {
 
 // needsReview reports whether a question that has had fewer than so many is due another.
 func (k *View) needsReview(q *Question, most int) bool {
-	return q.is.Record.MayReview() && q.is.Record.Reviews() < most && k.isOutdated(q)
+	return q.state.Record.MayReview() && q.state.Record.Reviews() < most && k.isOutdated(q)
 }
 
 // needsLastReview reports whether a question that would be settled now must first have its pages read once more. If a policy pays once and
 // dates nothing, as a bounty does, any claim's fall may concern it or not. Nobody can use this review up, since no window follows unless it changes the answer.
 func (k *View) needsLastReview(q *Question) bool {
-	if !q.is.Record.MayReview() {
+	if !q.state.Record.MayReview() {
 		return false
 	}
 	against, asked := k.outdating(q)
-	return slices.ContainsFunc(against, func(v verdict) bool { return isOpenToAll(asked.Template()) && v.denies(asked, q.is.Record.Outcome()) })
+	return slices.ContainsFunc(against, func(v verdict) bool {
+		return isOpenToAll(asked.Template()) && v.denies(asked, q.state.Record.Outcome())
+	})
 }
 
 // isOpenToAll reports whether a template's twins may be on anything.
@@ -193,14 +195,14 @@ func (k *View) dueReview(q *Question) *certificate.Appeal {
 	if len(against) == 0 {
 		return nil
 	}
-	return new(q.is.Record.NextReview(slices.ContainsFunc(against, func(v verdict) bool { return k.isOnReportOf(&v, q, asked, (*report).mayBe) })))
+	return new(q.state.Record.NextReview(slices.ContainsFunc(against, func(v verdict) bool { return k.isOnReportOf(&v, q, asked, (*report).mayBe) })))
 }
 
 // isRefuted reports whether a question has no review left, and a verdict on its own report denies it. Anyone can use up the reviews with slight corrections.
 //
 // One that its last review has just borne out is refuted only by what is surely its own report, which fell while that was heard.
 func (k *View) isRefuted(q *Question) bool {
-	r, isOne := &q.is.Record, (*report).mayBe
+	r, isOne := &q.state.Record, (*report).mayBe
 	if r.Reviews() < certificate.UsualReviews {
 		return false
 	}
@@ -213,12 +215,12 @@ func (k *View) isRefuted(q *Question) bool {
 
 // outdating returns the verdicts that outdate a question, and its case if there may be any. The question is accepted, and may be on the shelf.
 func (k *View) outdating(q *Question) ([]verdict, *contract.Case) {
-	if !k.precedesOverturn(q.is.Informed, q) {
+	if !k.precedesOverturn(q.state.Informed, q) {
 		return nil, nil
 	}
 	asked := q.asked
 	if asked == nil {
-		asked = k.host.Books.Case(&q.is.Record)
+		asked = k.host.Books.Case(&q.state.Record)
 	}
 	return slices.DeleteFunc(k.verdicts(verdictsKey(q, asked)), func(v verdict) bool { return !v.outdates(asked, q) }), asked
 }
@@ -240,7 +242,7 @@ func (k *Kernel) callForSweep(f *folder) {
 		s = *d.Sweep
 	}
 	s.Again, d.Sweep = true, &s
-	k.setTimer(f, k.is.Now.Clock)
+	k.setTimer(f, k.state.Now.Clock)
 }
 
 // sweepOn reports whether the next block must go on with a docket's sweep.

@@ -19,7 +19,7 @@ import (
 // AskUndated is [Kernel.Ask] for a question that came in this very block. No reader sees it until [Kernel.Date].
 func (k *Kernel) AskUndated(asked certificate.Question, c *contract.Case, size int, headStart certificate.Clock, forOwner bool) {
 	q := k.enrol(asked, c, size, headStart, forOwner)
-	q.undated, k.is.Undated = true, append(k.is.Undated, asked.ID)
+	q.undated, k.state.Undated = true, append(k.state.Undated, asked.ID)
 	if c.IsTimeless() && !q.isPlacedAsAsked() {
 		k.hear(q)
 	}
@@ -27,12 +27,12 @@ func (k *Kernel) AskUndated(asked certificate.Question, c *contract.Case, size i
 
 // awaitsDate reports whether a question may not join a hearing yet. Whether an earlier block's is recent enough turns on the date.
 func (q *Question) awaitsDate(h *Hearing) bool {
-	return q.undated && h != nil && h.Called().Height < q.is.Record.Asked.Height
+	return q.undated && h != nil && h.Called().Height < q.state.Record.Asked.Height
 }
 
 // Date gives this block's date to the questions that the last one carried. It must come before any other question is asked by a request.
 func (k *Kernel) Date() {
-	k.out.Dated, k.is.Undated = k.is.Undated, roomLike(k.is.Undated)
+	k.out.Dated, k.state.Undated = k.state.Undated, roomLike(k.state.Undated)
 	dated := make([]*Question, len(k.out.Dated))
 	prefetch.Each(len(dated),
 		func(i int) { dated[i] = k.questions[k.out.Dated[i]]; dated[i].fetchPatience() },
@@ -41,17 +41,17 @@ func (k *Kernel) Date() {
 }
 
 func (k *Kernel) date(q *Question) {
-	r, date := &q.is.Record, time.UnixMilli(k.is.Now.Unix)
-	q.undated, r.Asked.Unix, k.out.NeedsSeal = false, k.is.Now.Unix, true
+	r, date := &q.state.Record, time.UnixMilli(k.state.Now.Unix)
+	q.undated, r.Asked.Unix, k.out.NeedsSeal = false, k.state.Now.Unix, true
 	if q.asked.IsTimeless() {
 		q.asked.Date(date)
 	} else {
 		q.asked = k.host.Books.Case(r)
 	}
 	if h := q.hearing; h == nil {
-		r.Asked = k.is.Now
+		r.Asked = k.state.Now
 		k.begin(q)
-	} else if asker := h.is.Origin.Asker; asker.ID == r.ID {
+	} else if asker := h.state.Origin.Asker; asker.ID == r.ID {
 		asker.Asked = r.Asked
 		h.asked.Date(date)
 	}

@@ -20,7 +20,7 @@ func (k *Kernel) Drawing(height uint64, seed record.Digest, seats int) func(yiel
 		var drawn Hearing
 		for i, h := range k.undrawn {
 			ahead(k.undrawn, i).fetchDrawing()
-			draw := h.is.Record.Draw
+			draw := h.state.Record.Draw
 			if draw.Height != height || h.Appeal() || !h.inMemory || len(h.waiting) == 0 {
 				continue
 			}
@@ -29,7 +29,7 @@ func (k *Kernel) Drawing(height uint64, seed record.Digest, seats int) func(yiel
 				continue
 			}
 			drawn = *h
-			drawn.is.Record.Draw, drawn.order, drawn.isDrawn = draw, order, true
+			drawn.state.Record.Draw, drawn.order, drawn.isDrawn = draw, order, true
 			if !yield(&drawn) {
 				return
 			}
@@ -39,7 +39,7 @@ func (k *Kernel) Drawing(height uint64, seed record.Digest, seats int) func(yiel
 
 // EmptyTally returns what [Question.Tally] would for a question, before a hearing has any seats.
 func (h *Hearing) EmptyTally(q *Question) count.Tally {
-	return certificate.NewCounter(&q.is.Record, q.asked, &h.is.Record, h.roster).Tally()
+	return certificate.NewCounter(&q.state.Record, q.asked, &h.state.Record, h.roster).Tally()
 }
 
 // Calling returns the duties that [Kernel.Seat] would give in the first call of a hearing from [Kernel.Drawing].
@@ -53,7 +53,7 @@ func (k *Kernel) Calling(h *Hearing, seats, spare int, urgent bool) (duties []Du
 			m = h.describe()
 			m.Case = m.Case.Copy() // The next block may date the hearing's own.
 		}
-		duties = append(duties, Duty{Kind: Sit, To: v, Matter: m, Payer: payer, Guests: h.is.Guests, Spare: seat >= spare, Urgent: urgent})
+		duties = append(duties, Duty{Kind: Sit, To: v, Matter: m, Payer: payer, Guests: h.state.Guests, Spare: seat >= spare, Urgent: urgent})
 	}
 	return duties
 }

@@ -12,18 +12,18 @@ import (
 )
 
 // Roster returns the validators of the present epoch.
-func (k *View) Roster() *certificate.Roster { return k.is.Rosters[k.epoch()] }
+func (k *View) Roster() *certificate.Roster { return k.state.Rosters[k.epoch()] }
 
 // RosterOf returns the validators of an epoch, or nil if it has not begun.
 func (k *View) RosterOf(epoch uint64) *certificate.Roster {
 	if epoch > k.epoch() {
 		return nil
 	}
-	return k.is.Rosters[epoch]
+	return k.state.Rosters[epoch]
 }
 
 // Now returns the moment of the latest block.
-func (k *View) Now() certificate.Moment { return k.is.Now }
+func (k *View) Now() certificate.Moment { return k.state.Now }
 
 // A Census counts the questions that have not ended.
 type Census struct {
@@ -35,18 +35,18 @@ type Census struct {
 
 func (k *Kernel) dispute(q *Question, disputed bool) {
 	switch {
-	case disputed && !q.is.Disputed:
-		k.is.Census.Disputed++
-	case !disputed && q.is.Disputed:
-		k.is.Census.Disputed--
+	case disputed && !q.state.Disputed:
+		k.state.Census.Disputed++
+	case !disputed && q.state.Disputed:
+		k.state.Census.Disputed--
 	}
-	q.is.Disputed = disputed
+	q.state.Disputed = disputed
 }
 
 // Census returns the present one. Like every reader, it passes over the questions that have yet to get their dates.
 func (k *View) Census() Census {
-	census := k.is.Census
-	census.Pending -= len(k.is.Undated)
+	census := k.state.Census
+	census.Pending -= len(k.state.Undated)
 	return census
 }
 
@@ -77,7 +77,7 @@ func (k *Kernel) IsOfEarlierEpoch(h *Hearing) bool { return h.epoch != k.epoch()
 func (k *Kernel) Void(h *Hearing, v record.Validator) bool { return k.void(v, h.epoch) }
 
 // Held reports whether a question's contract is in quarantine.
-func (k *View) Held(q *Question) bool { return k.host.Books.Held(q.is.Record.Contract) }
+func (k *View) Held(q *Question) bool { return k.host.Books.Held(q.state.Record.Contract) }
 
 // Docket returns how many positions are open on a question's contract, gaps included.
 func (k *Kernel) Docket(q *Question) int {
@@ -97,7 +97,7 @@ func (h *Hearing) InMemory() bool { return h.inMemory }
 func (h *Hearing) Slot() int { return h.slot }
 
 // Called returns when it was.
-func (h *Hearing) Called() certificate.Moment { return h.is.Record.Called }
+func (h *Hearing) Called() certificate.Moment { return h.state.Record.Called }
 
 // Drawn reports whether its seal has come.
 func (h *Hearing) Drawn() bool { return h.isDrawn }
@@ -109,7 +109,7 @@ func (h *Hearing) Validators() int { return int(h.validators) }
 func (h *Hearing) Order(seats int) []record.Validator {
 	seats = min(seats, h.Validators())
 	if seats > len(h.order) {
-		return h.roster.Order(h.is.Record.Draw, seats)
+		return h.roster.Order(h.state.Record.Draw, seats)
 	}
 	return h.order[:seats:seats]
 }
@@ -124,22 +124,22 @@ func (h *Hearing) OnWordings() bool { return h.onWordings }
 func (h *Hearing) Judged() bool { return h.template.Judged() }
 
 // Subject returns what it is about.
-func (h *Hearing) Subject() contract.Subject { return h.is.Origin.Subject }
+func (h *Hearing) Subject() contract.Subject { return h.state.Origin.Subject }
 
 // Template returns the name of its template.
 func (h *Hearing) Template() string { return h.template.Name }
 
 // Limits returns those of the question that called it.
-func (h *Hearing) Limits() certificate.Limits { return h.is.Origin.Asker.Limits }
+func (h *Hearing) Limits() certificate.Limits { return h.state.Origin.Asker.Limits }
 
 // Opener returns the question that it was called for.
-func (h *Hearing) Opener() record.QuestionID { return h.is.Origin.Asker.ID }
+func (h *Hearing) Opener() record.QuestionID { return h.state.Origin.Asker.ID }
 
 // Sharing reports whether later questions may join it, and how many questions have.
-func (h *Hearing) Sharing() (shared bool, joined int) { return h.is.Shared, h.is.Joined }
+func (h *Hearing) Sharing() (shared bool, joined int) { return h.state.Shared, h.state.Joined }
 
 // WasParked reports whether it ever was.
-func (h *Hearing) WasParked() bool { return !h.is.Parked.IsZero() }
+func (h *Hearing) WasParked() bool { return !h.state.Parked.IsZero() }
 
 // Waiting returns the questions that it has yet to decide. The caller must not change the list, and any move may.
 func (h *Hearing) Waiting() []*Question { return slices.Clip(h.waiting) }
@@ -174,10 +174,10 @@ func (h *Hearing) Seat(i int) Seat {
 }
 
 // ClosedAt returns the height at which a seat's commitment was closed, or 0.
-func (h *Hearing) ClosedAt(seat int) uint64 { return h.is.Record.Seats[seat].Closed }
+func (h *Hearing) ClosedAt(seat int) uint64 { return h.state.Record.Seats[seat].Closed }
 
 // Vote returns what a seat revealed, or nil. The caller must not change it.
-func (h *Hearing) Vote(seat int) record.Vote { return h.is.Record.Vote(seat) }
+func (h *Hearing) Vote(seat int) record.Vote { return h.state.Record.Vote(seat) }
 
 // Mixed reports whether a seat that has revealed found its sites out of step, as they are while a correction passes through them.
 func (h *Hearing) Mixed(seat int) bool { return !h.OnWordings() && h.gists[h.voteOf(seat)].mixed }
@@ -188,7 +188,7 @@ func (h *Hearing) LacksTexts(seats ballot.Set) int {
 		return 0
 	}
 	lacks := certificate.MostOffered
-	for _, a := range h.is.Record.Accounts {
+	for _, a := range h.state.Record.Accounts {
 		if seats.Has(a.Seat) {
 			lacks--
 		}
@@ -197,14 +197,14 @@ func (h *Hearing) LacksTexts(seats ballot.Set) int {
 }
 
 // WeighsOldText reports whether it is on the text of an answer under appeal.
-func (h *Hearing) WeighsOldText() bool { return h.is.Record.WeighsOldText() }
+func (h *Hearing) WeighsOldText() bool { return h.state.Record.WeighsOldText() }
 
 // Accused reports whether a seat has been said to withhold, in this hearing or in an earlier reading by its draw.
-func (h *Hearing) Accused(seat int) bool { return h.is.Withheld.Has(seat) }
+func (h *Hearing) Accused(seat int) bool { return h.state.Withheld.Has(seat) }
 
 // Explained reports whether any of some seats has explained its answer, with evidence if that rests on any.
 func (h *Hearing) Explained(seats ballot.Set) bool {
-	return slices.ContainsFunc(h.is.Record.Accounts, func(a certificate.Account) bool {
+	return slices.ContainsFunc(h.state.Record.Accounts, func(a certificate.Account) bool {
 		if !seats.Has(a.Seat) {
 			return false
 		}
@@ -224,7 +224,7 @@ func (h *Hearing) Strays() ballot.Set {
 		return h.straysOnText()
 	}
 	const usual = 16 // votes, which need no allocation
-	r, c := &h.is.Record, h.asked
+	r, c := &h.state.Record, h.asked
 	kinds, answers, weights := make([]int, 0, usual), make([]contract.Answer, 0, usual), make([]int, 0, usual)
 	for vote, said := range r.Said(h.template) {
 		if said.Twin < vote {
@@ -260,7 +260,7 @@ func allAlike(c *contract.Case, answers []contract.Answer) bool {
 }
 
 func (h *Hearing) straysOnText() ballot.Set {
-	r := &h.is.Record
+	r := &h.state.Record
 	revealed, sides := r.Revealed(), [2]int{}
 	sideOf := func(seat int) byte { return r.Vote(seat)[0] & 1 }
 	for seat := range revealed.All {
@@ -277,19 +277,23 @@ func (h *Hearing) straysOnText() ballot.Set {
 func (q *Question) Asked() (*certificate.Question, *contract.Case) { return q.copy(), q.asked }
 
 // FirstOffer reports whether it waits on a hearing on one text, which another will follow if that does not pass.
-func (q *Question) FirstOffer() bool { return q.is.Passed != nil && len(q.is.Passed.Wordings) == 0 }
+func (q *Question) FirstOffer() bool {
+	return q.state.Passed != nil && len(q.state.Passed.Wordings) == 0
+}
 
 // Ladders returns its bars on the hearing that it waits on.
 func (q *Question) Ladders() *ballot.Ladders {
-	h, r := q.hearing, &q.is.Record
-	return h.roster.Ladders(&h.is.Record, h.template, r, r.Stage())
+	h, r := q.hearing, &q.state.Record
+	return h.roster.Ladders(&h.state.Record, h.template, r, r.Stage())
 }
 
 // IsCheck reports whether it is a watch's check, which leaves no record.
-func (q *Question) IsCheck() bool { return q.is.Record.Limits.Check }
+func (q *Question) IsCheck() bool { return q.state.Record.Limits.Check }
 
 // Since returns its place in its payer's line: when it was asked, less any head start. It is never 0.
-func (q *Question) Since() certificate.Clock { return max(q.is.Record.Asked.Clock-q.is.HeadStart, 1) }
+func (q *Question) Since() certificate.Clock {
+	return max(q.state.Record.Asked.Clock-q.state.HeadStart, 1)
+}
 
 // Pays reports whether a vote would be awarded anything on this question.
 func (q *Question) Pays(vote record.Vote) bool { return pays(q.asked, vote) }
@@ -305,10 +309,10 @@ func pays(c *contract.Case, vote record.Vote) bool {
 
 // Repeats counts how often the question's present stage has been read again. A try in a hold starts afresh.
 func (q *Question) Repeats() (n int) {
-	if q.is.Record.Held() != nil {
+	if q.state.Record.Held() != nil {
 		return 0
 	}
-	rounds := q.is.Record.Rounds
+	rounds := q.state.Record.Rounds
 	for n < len(rounds) && rounds[len(rounds)-1-n].Count.Verdict == certificate.Repeated {
 		n++
 	}
@@ -317,14 +321,14 @@ func (q *Question) Repeats() (n int) {
 
 // LastCalled returns when the reading before the present one was called. There must have been one.
 func (q *Question) LastCalled() certificate.Clock {
-	rounds := q.is.Record.Rounds
+	rounds := q.state.Record.Rounds
 	return rounds[len(rounds)-1].Hearing.Called.Clock
 }
 
 // Unheard counts the latest readings of the present stage in which a seat was called, and said
 // nothing at all. It leaves out those that gave it no time to speak after some moment.
 func (q *Question) Unheard(seat int, after certificate.Clock) (n int) {
-	rounds := q.is.Record.Rounds
+	rounds := q.state.Record.Rounds
 	for _, r := range slices.Backward(rounds[len(rounds)-q.Repeats():]) {
 		if seats := r.Hearing.Seats; seat >= len(seats) || seats[seat].Committed > 0 || seats[seat].Trouble != record.Well {
 			break
@@ -337,10 +341,10 @@ func (q *Question) Unheard(seat int, after certificate.Clock) (n int) {
 }
 
 // Began returns when the question's present stage did.
-func (q *Question) Began() certificate.Clock { return q.is.Record.Began().Clock }
+func (q *Question) Began() certificate.Clock { return q.state.Record.Began().Clock }
 
 // Spare counts the readings that may still follow its present one.
-func (q *Question) Spare() int { return q.is.Record.RoundsLeft() - 1 }
+func (q *Question) Spare() int { return q.state.Record.RoundsLeft() - 1 }
 
 // A Trend is what a question's readings show of its pages, taken together.
 // Validators who really differ do so in much the same way each time.
@@ -368,11 +372,11 @@ func (q *Question) Trend() (t Trend) {
 			t.Conflicts = append(t.Conflicts, h.Called)
 		}
 	}
-	for _, r := range q.is.Record.Rounds {
+	for _, r := range q.state.Record.Rounds {
 		add(r.Hearing)
 	}
 	if q.hearing.Seats() > 0 && !q.hearing.OnWordings() {
-		add(&q.hearing.is.Record)
+		add(&q.hearing.state.Record)
 	}
 	t.Seats = len(latest.Seats)
 	t.New = q.sample(latest, t.Seats).trebled(q.asked, q.sample(earlier, sampledSeats), q.sample(latest, sampledSeats))
@@ -443,7 +447,7 @@ type Open struct {
 // has ended in this very block. It also returns the contract of one that is open.
 func (k *Kernel) Request(id record.QuestionID) (request record.Digest, contract string, known bool) {
 	if q := k.peek(id); q != nil {
-		return q.is.Record.Request, q.is.Record.Contract, true
+		return q.state.Record.Request, q.state.Record.Contract, true
 	}
 	if i := slices.IndexFunc(k.out.Ended, func(q *certificate.Question) bool { return q.ID == id }); i >= 0 {
 		return k.out.Ended[i].Request, "", true
@@ -462,7 +466,7 @@ func (k *View) Record(id record.QuestionID) *certificate.Question {
 // Look is [View.Record] for a caller that neither changes it, nor keeps it past the next block.
 func (k *View) Look(id record.QuestionID) *certificate.Question {
 	if q := k.peek(id); q != nil {
-		return &q.is.Record
+		return &q.state.Record
 	}
 	return nil
 }
@@ -473,39 +477,39 @@ func (k *View) Stands(id record.QuestionID) (owner string, accepted bool) {
 	if q == nil {
 		return "", false
 	}
-	return q.is.Record.Owner, q.is.Record.Status == certificate.Accepted
+	return q.state.Record.Owner, q.state.Record.Status == certificate.Accepted
 }
 
 // Question returns a copy of one that has not ended, or nil.
 func (k *View) Question(id record.QuestionID) *Open {
 	q := k.peek(id)
-	if q == nil || q.is.Record.Limits.Check || q.undated {
+	if q == nil || q.state.Record.Limits.Check || q.undated {
 		return nil
 	}
-	o := &Open{Question: q.copy(), KeptWaiting: q.is.KeptWaiting}
+	o := &Open{Question: q.copy(), KeptWaiting: q.state.KeptWaiting}
 	f := k.folderOf(q)
 	if d := k.peekDocket(f); o.Position > 0 && o.Position > d.Head {
 		if head := k.peekAt(f, d.Head); head != nil {
-			o.Behind = head.is.Record.ID
+			o.Behind = head.state.Record.ID
 		}
 	}
-	if q.is.Waits == 0 {
+	if q.state.Waits == 0 {
 		return o
 	}
 	if q.hearing == nil {
 		o.KeptWaiting += k.keptWaiting(q)
 	}
 	var h *hearingState
-	if live := k.hearings.get(q.is.Waits); live != nil {
-		h = &live.is
+	if live := k.hearings.get(q.state.Waits); live != nil {
+		h = &live.state
 	} else {
-		h = &k.parked(q.is.Waits).restore(nil).is
+		h = &k.parked(q.state.Waits).restore(nil).state
 	}
 	o.Parked, o.Trouble, o.Gaps = h.Parked, h.Trouble, h.Record.Lacks.Gaps()
 	round := certificate.Round{Appeal: o.Stage(), Hearing: h.Record.Clone()}
-	if q.is.Passed != nil {
+	if q.state.Passed != nil {
 		underWay := certificate.Wording{Hearing: round.Hearing}
-		round = *q.is.Passed
+		round = *q.state.Passed
 		round.Wordings = append(slices.Clip(round.Wordings), underWay)
 	}
 	o.Rounds = append(o.Rounds, round)
@@ -522,7 +526,7 @@ func (k *View) OnDocket(contract string) iter.Seq[*certificate.Question] {
 			return
 		}
 		for position := d.Head; position <= min(d.Last, d.Head+nearPlaces); position++ {
-			if q := k.peekAt(f, position); q != nil && !yield(&q.is.Record) {
+			if q := k.peekAt(f, position); q != nil && !yield(&q.state.Record) {
 				return
 			}
 		}
@@ -533,7 +537,7 @@ func (k *View) OnDocket(contract string) iter.Seq[*certificate.Question] {
 // no order. The caller must neither change nor keep them.
 func (k *View) InMemory(yield func(*certificate.Question) bool) {
 	for _, q := range k.questions {
-		if !q.undated && !yield(&q.is.Record) {
+		if !q.undated && !yield(&q.state.Record) {
 			return
 		}
 	}

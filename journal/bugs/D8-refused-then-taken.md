@@ -13,7 +13,7 @@ a claim that had been filed afresh was paid twice, and a claimant's appeals were
 
 - A signature expires. The time is signed beside the digest and is no part of it, so the same request can be signed again.
 - An expiry alone would leave minutes in which a refusal is not final, and the claim that was paid twice needed only seconds. So the books remember a refusal until its signature has expired,
-  and a node tells a refusal only once they do, or if no later block could take the request (`accounts/refusals.go`). A client believes a refusal only if an honest node is among those who give it.
+  and a node tells a refusal only once they do, or if no later block could take the request (`accounts/request_refusals.go`). A client believes a refusal only if an honest node is among those who give it.
 - A public key that was revoked is never added again.
 
 **Tests.** `TestARefusedRequestStaysRefused`, `TestARefusedRequestIsTakenLater`, `TestRefusedAppealsAreCarriedLaterAndUseUpTheClaimants`, `TestARefusalHoldsUntilItsSignatureHasExpired`,

@@ -6,7 +6,7 @@ A template declared lists of objects whose 32 fields default to lists of 256. Ea
 
 **Cause.** To see whether a field was set, its default was compared with itself. The same comparison, in `has()`, was priced as one step.
 
-**Fix.** A field that is left out is not compared. `has()`, and selecting a field from an optional, are priced by the size of the default (`contract/estimate.go`).
+**Fix.** A field that is left out is not compared. `has()`, and selecting a field from an optional, are priced by the size of the default (`contract/expr_estimate.go`).
 
 **Tests.** `TestEmptyObjectsCostThousandsOfTimesTheirPrice`, `TestOneSweepHoldsABlockForMinutes` and `TestAskingWhetherAFieldIsSetIsPricedByItsDefault`, in `internal/hall`.
 On four real validators, the review's script had no claim acknowledged in 240 s. Now one is acknowledged a second after the sweep.

@@ -32,7 +32,7 @@ with the note `paid_difference` alone. The policy's total was right, but the inc
 
 **Cause.** The note came only if a payment passed the whole award, and not if it passed what the incident had left of that. No random history let an award grow.
 
-**Fix.** It comes whenever a result takes its incident over its award (`accounts/settle.go`). No sum changes.
+**Fix.** It comes whenever a result takes its incident over its award (`accounts/pay_settle.go`). No sum changes.
 
 **Tests.** `TestALargerAwardSaysIfItBringsArrears`. The random histories of `ledgerTotal` now claim some closures again as longer ones, and three of those tests fail without the fix.
 All the random histories of deductibles hold each result, with what its incident has had, to its award, unless it says `paid_arrears` and a limit was amended. The second fix had dropped that check.

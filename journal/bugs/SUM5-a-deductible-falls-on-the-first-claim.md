@@ -14,7 +14,7 @@ If a renewal's first incident may be a later part, the renewal keeps a second st
 
 A third form needed coinsurance too. A later part got a huge award under later terms, and all that was kept back of that counted against its true, smaller award. Only the true award's share now does.
 
-**Test.** Those in `internal/accounts/deductibles_test.go`. `TestHindsight` no longer waives this case, and has a deductible with coinsurance too.
+**Test.** Those in `internal/accounts/pay_deductibles_test.go`. `TestHindsight` no longer waives this case, and has a deductible with coinsurance too.
 
 **Rejected.** Settling a whole period again in order needs every answer kept, and work without a bound. Subtracting one outcome from a state is wrong for any field that is not a sum.
 

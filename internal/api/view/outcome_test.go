@@ -17,7 +17,7 @@ import (
 // The SDKs have their own list of the notes that leave a sum open. A new note that they lack would turn into a denial.
 func TestEveryNoteOfARulingIsKnownToSettleTheSumOrNot(t *testing.T) {
 	settling := []string{contract.OutsideCover, contract.SourcesGone, contract.EarlierTerms, contract.OneAuthority}
-	file, err := parser.ParseFile(token.NewFileSet(), "../../contract/ruling.go", nil, 0)
+	file, err := parser.ParseFile(token.NewFileSet(), "../../contract/award_ruling.go", nil, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
