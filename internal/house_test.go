@@ -34,12 +34,12 @@ var mayKnow = map[string]string{
 	"hall":             "record accounts spending contract ballot certificate kernel steering upgrade/stream prefetch",
 	"evidence":         "record contract web/dfa web/source",
 	"judge":            "record evidence contract certificate kernel web/article web/source",
-	"judge/desk":       "record contract certificate kernel judge spending web model durable errand",
-	"web":              "config errand turns",
+	"judge/runner":     "record contract certificate kernel judge spending web model durable errand",
+	"web":              "config errand fairqueue",
 	"config":           "",
 	"strictjson":       "",
 	"durable":          "",
-	"turns":            "",
+	"fairqueue":        "",
 	"errand":           "",
 	"prefetch":         "",
 	"known":            "",
@@ -50,7 +50,7 @@ var mayKnow = map[string]string{
 	"seal":             "record",
 	"epoch":            "record hall seal strictjson",
 	"store/pebblefs":   "durable",
-	"order":            "durable signatures store/pebblefs turns",
+	"order":            "durable signatures store/pebblefs fairqueue",
 	"sums":             "record client",
 	"store":            "sums sha record seal config durable",
 	"book":             "record contract client web/notation web/selector",
@@ -59,12 +59,13 @@ var mayKnow = map[string]string{
 	"api/explorer":     "",
 	"api/reference":    "",
 	"api/accesslog":    "",
-	"api/keeper":       "record durable upgrade/legacy",
+	"api/limit":        "",
+	"api/statements":   "record durable upgrade/legacy",
 	"api/webhook":      "client web durable",
-	"api":              "sums record accounts contract ballot certificate kernel spending hall seal epoch client strictjson turns upgrade/legacy",
-	"register":         "record accounts certificate kernel hall seal api/view",
+	"api":              "sums record accounts contract ballot certificate kernel spending hall seal epoch client strictjson fairqueue upgrade/legacy",
+	"opentree":         "record accounts certificate kernel hall seal api/view",
 	"founding":         "record ballot hall seal epoch order node/home strictjson",
-	"node":             "sums record accounts contract ballot certificate kernel steering hall seal epoch client judge web model config durable order store api register strictjson upgrade/stream prefetch spending",
+	"node":             "sums record accounts contract ballot certificate kernel steering hall seal epoch client judge web model config durable order store api opentree strictjson upgrade/stream prefetch spending",
 	"rules/payout":     "rules/ledger",
 	"rules/ledger":     "",
 	"rules/globe":      "",
@@ -90,8 +91,8 @@ func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
 			t.Errorf("%s has no place in the house: add it here and to docs/ARCHITECTURE.md", pkg)
 		}
 		for _, imported := range imports(file) {
-			if under(imported, "github.com/cometbft") && !under(pkg, "order") {
-				t.Errorf("%s imports CometBFT, which only order may", name)
+			if under(imported, "github.com/cometbft") && !under(pkg, "order", "lab/wrecker") {
+				t.Errorf("%s imports CometBFT, which only order and its attacker may", name)
 			}
 			ours, ok := strings.CutPrefix(imported, module)
 			ours = strings.TrimPrefix(ours, "internal/")

@@ -11,7 +11,7 @@ A census of the 2,466 Go tests, made from their source and so approximate, showe
 | depends on | tests | mostly in |
 |---|---|---|
 | real processes | 122 | `node`, `e2e` |
-| the real clock, in one process | 371 | `order`, `judge/desk` |
+| the real clock, in one process | 371 | `order`, `judge/runner` |
 | sockets, with the product's timeouts | 301 | `api` |
 | measured processor time or memory | 25 | `web`, `hall` |
 
@@ -41,7 +41,7 @@ Some of the others wait for nothing, or used `synctest` already. The rest stay o
 - **They run a command,** which handles signals and dials for itself, or they look up a name, or they measure real sockets.
 - **They need work to take time.** One signs the same vote twice, and expects two dates.
 
-`judge/desk` was not converted. It would need a dialer passed through both `model` and `web`.
+`judge/runner` was not converted. It would need a dialer passed through both `model` and `web`.
 
 ## Do the converted tests still catch faults?
 
@@ -76,7 +76,7 @@ A test in which 16 goroutines fire timers crashed 5 runs of 5.
 | **One thread, while a test is in virtual time** | Chosen. That test passed 5 runs of 5, and a planted race was still found. |
 
 So under the detector these tests run one after another, and `scripts/check` shares the log's tests among five processes. One test of damage then slowed the later ones thirtyfold, since the stores that it leaves open keep retrying on that thread. It now runs after them.
-We guessed that older tests, which called `synctest.Test` themselves, would not meet that crash. One run of CI then failed so in `web`, so they now call `virtual.Bubble`. A few in `api`, `order` and `judge/desk` still do not.
+We guessed that older tests, which called `synctest.Test` themselves, would not meet that crash. One run of CI then failed so in `web`, so they now call `virtual.Bubble`. A few in `api`, `order` and `judge/runner` still do not.
 
 ## The cores
 

@@ -7,7 +7,7 @@ bare name is version 1, and `contract create` mentions a newer one. We did not b
 both parties and a way to carry state over, and without them no term can change under an open question.
 
 **Stubs for any template.** The world's stubs know four templates. We could have had authors write down what each stub
-answers, but then `try` would test nothing of their pages or extraction. `lab/skim` instead takes the schema, question and
+answers, but then `try` would test nothing of their pages or extraction. `lab/stubmodel` instead takes the schema, question and
 page from a validator's real prompt, and matches words. It is easy to fool, and the examples' pages were written so that it
 can read them. Its use is its habits: two stubs in seven round, so 69.6 against a pass mark of 70 gets 22 of 42 votes.
 

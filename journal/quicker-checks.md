@@ -9,7 +9,7 @@ CI ran nine steps one after another, took 37 minutes, and timed none. These are 
 | package | seconds | CPU seconds |
 |---|---|---|
 | `api` | 299 | 240 |
-| `judge/desk` | 249 | 230 |
+| `judge/runner` | 249 | 230 |
 | `node/replica` | 206 | 870 |
 | `lab/bench` | 205 | 390 |
 | `order` | 156 | 1,170 |

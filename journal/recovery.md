@@ -60,7 +60,7 @@ A store that has outlasted its log, and holds results above the block, is set as
 and gives them backups of random ages. All 100 went on with the history that an intact node had, and no key signed twice. None of them
 needed a recovery, since the votes kept in the marks were enough to finish the open height.
 
-`TestASignatureLeavesOnlyOnceItsMarkIsOnTheDisk` drops all unsynced writes after each of 300 signatures. It fails without the sync of the file, or that of its directory.
+`TestASignatureLeavesOnlyOnceItsSignStateIsOnTheDisk` drops all unsynced writes after each of 300 signatures. It fails without the sync of the file, or that of its directory.
 
 The tests in `internal/node/restore_test.go` do the same with real processes and the real command. In one, three of four validators
 have lost their data and their marks, and the fourth has pruned its log.

@@ -3,7 +3,7 @@
 **Problem.** A seal exists as soon as the next proposer has over half of the shares. Nodes learned of it only when that proposer's block had been spread, voted on
 twice, applied and stored. Every receipt, every result and the first call of every hearing waited for that. Among 400 real validators, 1.7 of a receipt's 4.5 blocks were its seal.
 
-**Choice.** Whoever combines a seal floods it at once (`order/beside.go`). The hall and the store still take seals from the log alone, so all nodes draw in the same block, and blame the same
+**Choice.** Whoever combines a seal floods it at once (`order/gossip_beside.go`). The hall and the store still take seals from the log alone, so all nodes draw in the same block, and blame the same
 false shares. Two things use the flooded one: seats begin to read on it (`steering/early.go`), and readers get proofs from it (`replica/early.go`).
 
 ## When a proof may be served

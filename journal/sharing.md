@@ -20,7 +20,7 @@ Among a million policies the search went from 2.0 s to 4 µs (`go test ./interna
 ## Turns are shared by time
 
 The API's queue had each client wait with itself first, which shares out the *number* of turns. We meant to reuse it as it was for the workers that parse pages.
-But one PDF can take 30 s, so an honest application would have had one PDF read for each hostile one. The queue, now `internal/turns`, gives the next turn to whoever holds
+But one PDF can take 30 s, so an honest application would have had one PDF read for each hostile one. The queue, now `internal/fairqueue`, gives the next turn to whoever holds
 the fewest, and then to whoever has lately used least time. The API, webhooks' reading of history and the parsers all use it.
 
 A page's wait no longer counts against its time to be parsed. Before, one slow PDF ahead of it used up all of that.

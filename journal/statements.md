@@ -10,7 +10,7 @@ It is kept beside the text and erased with it, so that nobody who lacks the sign
 
 **A file of our own, and not the store.** A log-structured database leaves deleted values in old files until it compacts them. The keeper appends to
 a file and overwrites an entry in place, and a test searches the disk for the words afterward. Writers share a sync: 96 of them took 0.26 ms a text
-(`go test ./internal/api/keeper -bench Put`, one run on a busy machine).
+(`go test ./internal/api/statements -bench Put`, one run on a busy machine).
 
 **A keeper takes no other validator's word.** It keeps a text only with its author's signed request, and shows one only to a party's signed call.
 Otherwise one liar could fill its disk, or read everything.

@@ -76,7 +76,7 @@ Now each time that the award works out without the answer is evaluated once, and
 ## How it is tested
 
 The oracle of `internal/rules/ruling` has vague and undated words, and checks every hearing of two to five sites, as a cover, as a cover that combines and as a market.
-`internal/judge/desk/vague_test.go` runs the 25 invented cases, and 18 more, from pages to a ruling.
+`internal/judge/runner/vague_test.go` runs the 25 invented cases, and 18 more, from pages to a ruling.
 `internal/hall/vague_test.go` follows vague reports through appeals, twins and a policy's memory.
 
 `cheaters`, `third`, `story` and `messy` kept all their limits in simulation, in one run each at 40, 60 and 100 validators, on the seeds 7301, 7303 and 7302. Their pages are all dated, so that shows only that nothing else was harmed.

@@ -12,7 +12,7 @@ import (
 )
 
 func (s *server) adjustment(ctx context.Context, in *QuestionPath) (*client.Adjustment, error) {
-	seen, err := s.read(ctx, *in, wish{terms: true})
+	seen, err := s.read(ctx, *in, readOptions{terms: true})
 	if err != nil {
 		return nil, err
 	}

@@ -91,9 +91,9 @@ func (s *server) askBatch(ctx context.Context, in *batchInput) (*client.BatchRep
 	}
 
 	reply := &client.BatchReply{Results: make([]client.RowResult, len(rows))}
-	firsts := map[string]*letter{}          // by key; without this, two rows would race for one
-	later := map[*client.RowResult]letter{} // signed rows whose key an earlier row has, which only the books can refuse
-	submit := func(result *client.RowResult, l letter) {
+	firsts := map[string]*submission{}          // by key; without this, two rows would race for one
+	later := map[*client.RowResult]submission{} // signed rows whose key an earlier row has, which only the books can refuse
+	submit := func(result *client.RowResult, l submission) {
 		if q, err := s.submitOn(ctx, l); err != nil {
 			result.Problem = rowProblem(result.Row, err)
 		} else {
@@ -125,10 +125,10 @@ func (s *server) askBatch(ctx context.Context, in *batchInput) (*client.BatchRep
 	return reply, nil
 }
 
-func (s *server) readRow(ctx context.Context, from Credentials, raw rawRow) (*letter, error) {
+func (s *server) readRow(ctx context.Context, from Credentials, raw rawRow) (*submission, error) {
 	const shape = "send an object with a contract, a key, perhaps a signature, and what one question has"
 	var row client.SignedRow
-	asking := func() (*letter, error) {
+	asking := func() (*submission, error) {
 		return s.asking(ctx, from, row.Contract, row.Key, AskBody{object{row.Args}, object{row.Metadata}, row.Links, row.Statement, row.Salt})
 	}
 	if from.Authorization != "" { // The node signs, and from.App is unchecked.

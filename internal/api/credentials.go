@@ -136,11 +136,11 @@ func noSuchKey(field, app string) *problem {
 
 // authenticate completes r with its application and a signature that holds.
 func (s *server) authenticate(ctx context.Context, from Credentials, r *record.Request) error {
-	return s.authenticateLetter(ctx, from, &letter{Request: r}, "", "", "")
+	return s.authenticateSubmission(ctx, from, &submission{Request: r}, "", "", "")
 }
 
 // authenticateLetter also puts the hash of the words in the request. The field is where they came from.
-func (s *server) authenticateLetter(ctx context.Context, from Credentials, l *letter, field, words, salt string) error {
+func (s *server) authenticateSubmission(ctx context.Context, from Credentials, l *submission, field, words, salt string) error {
 	who, err := s.identify(ctx, from, from.Signature != "", 0) // What a write needs is the books' to say.
 	if err != nil {
 		return err

@@ -15,9 +15,9 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
+	"github.com/tallyhall/tallyhall/internal/fairqueue"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/turns"
 )
 
 // About so many events are read at a time: of everyone's, and of one application's.
@@ -275,7 +275,7 @@ func Feed(backend Backend) webhook.Feed { return feed{backend, newTurns(feedTurn
 
 type feed struct {
 	backend Backend
-	turns   *turns.Queue
+	turns   *fairqueue.Queue
 }
 
 func (f feed) Live(ctx context.Context, app string, key ed25519.PublicKey) (live bool, _ error) {

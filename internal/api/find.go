@@ -24,16 +24,16 @@ const (
 	sealed
 )
 
-// A sighting is a question as this node had it at one instant.
-type sighting struct {
+// A questionView is a question as this node had it at one instant.
+type questionView struct {
 	stage    stage
 	question client.Question
 	record   *certificate.Question // if it was asked for, and is still kept
 	encoded  []byte                // once sealed
 }
 
-// A wish says what a reader wants of a question.
-type wish struct {
+// readOptions say what a reader wants of a question.
+type readOptions struct {
 	id      record.QuestionID
 	until   client.Until
 	timeout time.Duration
@@ -50,10 +50,10 @@ type wish struct {
 // A sealed result is true for ever, so it is served at once. Anything less may
 // be out of date, and is served only from state that is at least as new as the
 // read itself. That is why a status never goes backward from node to node.
-func (s *server) find(ctx context.Context, want wish) (found sighting, _ error) {
+func (s *server) find(ctx context.Context, want readOptions) (found questionView, _ error) {
 	changed, stop := s.backend.Watch(want.id)
 	defer stop()
-	look := func() (sighting, error) {
+	look := func() (questionView, error) {
 		seen, err := s.look(want.id, want.record)
 		if err == nil && want.reader != nil && seen.question.ID != "" {
 			err = want.reader.permitQuestion(ctx, &seen.question, want.terms)
@@ -70,7 +70,7 @@ func (s *server) find(ctx context.Context, want wish) (found sighting, _ error) 
 		limit = want.timeout + waitSlack
 		leave, refusal := visitOf(ctx).linger()
 		if refusal != nil {
-			return sighting{}, refusal
+			return questionView{}, refusal
 		}
 		defer leave()
 	}
@@ -97,7 +97,7 @@ func (s *server) find(ctx context.Context, want wish) (found sighting, _ error) 
 	timeout := time.NewTimer(want.timeout)
 	defer timeout.Stop()
 
-	var latest sighting // the last fresh one, while it was open
+	var latest questionView // the last fresh one, while it was open
 	for {
 		select {
 		case <-changed:
@@ -105,11 +105,11 @@ func (s *server) find(ctx context.Context, want wish) (found sighting, _ error) 
 			late = true
 		case err := <-synced:
 			if err != nil {
-				return sighting{}, err
+				return questionView{}, err
 			}
 			fresh = true
 		case <-ctx.Done():
-			return sighting{}, unsure(errors.New("the log is not moving"))
+			return questionView{}, unsure(errors.New("the log is not moving"))
 		}
 
 		seen, err := look()
@@ -140,7 +140,7 @@ func (s *server) find(ctx context.Context, want wish) (found sighting, _ error) 
 
 // look reads a question without waiting. It tries the hall before the archive,
 // since that is the way that questions move.
-func (s *server) look(id record.QuestionID, withRecord bool) (seen sighting, err error) {
+func (s *server) look(id record.QuestionID, withRecord bool) (seen questionView, err error) {
 	s.backend.Read(func(h *hall.Hall) {
 		q := h.Question(id)
 		if q == nil || q.Limits.Check {
@@ -159,9 +159,9 @@ func (s *server) look(id record.QuestionID, withRecord bool) (seen sighting, err
 	case err != nil:
 		return seen, unsure(err)
 	case ended == nil:
-		return sighting{stage: unknown}, nil
+		return questionView{stage: unknown}, nil
 	case ended.Proof == nil || ended.Proof.Height > applied(s.backend):
-		return sighting{stage: unsealed}, nil
+		return questionView{stage: unsealed}, nil
 	}
 	return unarchive(ended, withRecord)
 }
@@ -175,17 +175,17 @@ func applied(backend Backend) (height uint64) {
 
 // unarchive shows a sealed question. The result comes from the very statement
 // that was sealed, so the two cannot disagree.
-func unarchive(ended *Ended, withRecord bool) (sighting, error) {
+func unarchive(ended *Ended, withRecord bool) (questionView, error) {
 	var statement record.Statement
 	if err := record.Decode(ended.Proof.Statement, &statement); err != nil || statement.Result == nil {
-		return sighting{}, unsure(errors.New("its copy of a result is damaged"))
+		return questionView{}, unsure(errors.New("its copy of a result is damaged"))
 	}
-	seen := sighting{stage: sealed, question: client.Sealed(statement.Result), encoded: ended.Encoded}
+	seen := questionView{stage: sealed, question: client.Sealed(statement.Result), encoded: ended.Encoded}
 	seen.question.Proof, seen.question.Quotes = ended.Proof, statement.Quotes
 	if withRecord && ended.Encoded != nil {
 		q, _, err := dossier.Decode(ended.Encoded)
 		if err != nil || !statement.Result.Covers(ended.Encoded) {
-			return sighting{}, unsure(fmt.Errorf("its copy of the record of %s is damaged", seen.question.ID))
+			return questionView{}, unsure(fmt.Errorf("its copy of the record of %s is damaged", seen.question.ID))
 		}
 		seen.record = q
 	}

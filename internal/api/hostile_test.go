@@ -26,7 +26,7 @@ func (s stalled) Read([]byte) (int, error) {
 }
 
 func TestStrangersCannotMakeANodeHoldManyLargeBodies(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		handler := api.New(api.Config{}, nil)
 		post := func(body io.Reader) int {
 			r, w := httptest.NewRequest(http.MethodPost, "/v1/templates/t/contracts", body), httptest.NewRecorder()
@@ -66,7 +66,7 @@ func (s slowHistory) History(after uint64, _ int, _ bool) ([]api.Ended, error) {
 
 // Publishing and creating wait for the same turns as any stranger's long lists do.
 func TestOneStrangerCannotTakeEveryTurn(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	virtual.Bubble(t, func(t *testing.T) {
 		backend := slowHistory{letGo: make(chan struct{})}
 		defer close(backend.letGo)
 		handler := api.New(api.Config{}, backend)

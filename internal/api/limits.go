@@ -12,11 +12,12 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/turns"
+	"github.com/tallyhall/tallyhall/internal/api/limit"
+	"github.com/tallyhall/tallyhall/internal/fairqueue"
 )
 
 // Bounds on what clients can make a node hold and do. Connections, requests and the bytes of replies are divided
-// among them: see [shares].
+// among them: see [limit.Shares].
 const (
 	maxConnections = 16_384
 	maxRequests    = 8192 // in progress; past it, 503
@@ -43,11 +44,11 @@ func ConnectionLimit() int {
 func WebhookSockets() int { return (fileLimit() - ConnectionLimit()) / 2 }
 
 func fileLimit() int {
-	var limit syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
 		return math.MaxInt32
 	}
-	return int(min(limit.Cur, math.MaxInt32))
+	return int(min(files.Cur, math.MaxInt32))
 }
 
 // requestLimit leaves some connections that no waiting request can hold, for probes and refusals.
@@ -58,19 +59,19 @@ var errNoTurn = errors.New("it is busy with other large requests")
 // guard bounds the requests in progress, turns anonymous writes away unread,
 // and gives the mux's own errors the form of every other.
 func guard(mux, signed *http.ServeMux) http.Handler {
-	slots, entrance, large := newRoom(requestLimit()), newTurnstile(), newLargeTurns()
+	slots, entrance, large := limit.NewQuota(requestLimit(), maxEvicted), limit.NewTurnstile(), newLargeTurns()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store") // A cached read could go backward.
 		v := visitOf(r.Context())
-		slot := slots.enter(turns.ClientAt(r.RemoteAddr), v.evict)
+		slot := slots.Enter(fairqueue.ClientAt(r.RemoteAddr), v.evict)
 		if slot == nil {
 			unsure(errors.New("it is serving too many requests")).write(w)
 			return
 		}
-		defer slot.leave()
+		defer slot.Leave()
 		v.seats = append(v.seats, slot)
-		if err := entrance.pass(r.Context()); err != nil {
+		if err := entrance.Pass(r.Context()); err != nil {
 			unsure(err).write(w)
 			return
 		}
@@ -133,4 +134,19 @@ func callBodyBytes(r *http.Request) int64 {
 		return maxCheckBytes
 	}
 	return 0
+}
+
+// pools keep three quarters of something for enrolled applications. Addresses
+// are cheap, so strangers could otherwise take all of it.
+type pools struct{ enrolled, strangers *limit.Shares }
+
+func newPools(size int) pools {
+	return pools{limit.NewShares(size - size/4), limit.NewShares(size / 4)}
+}
+
+func (p pools) take(v *visit, n int) (release func(), ok bool) {
+	if v.enrolled() {
+		return p.enrolled.Take(v.client(), n)
+	}
+	return p.strangers.Take(v.client(), n)
 }

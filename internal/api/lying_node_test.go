@@ -15,7 +15,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
-	"github.com/tallyhall/tallyhall/internal/api/keeper"
+	"github.com/tallyhall/tallyhall/internal/api/statements"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/lab/virtual"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -29,15 +29,15 @@ func withCarelessCarrier(t *testing.T) (n *network, liar int) {
 }
 
 // serveAlone serves node 0 as a validator whose own keeper answers for every other.
-func (n *network) serveAlone(self record.Validator, rules keeper.Rules) (at int) {
+func (n *network) serveAlone(self record.Validator, rules statements.Rules) (at int) {
 	config, t := n.nodes[0].config, n.t
 	config.Self = self
-	alone := func(ctx context.Context, _ record.Validator) (keeper.Link, error) {
+	alone := func(ctx context.Context, _ record.Validator) (statements.Link, error) {
 		there, back := make(chan []byte), make(chan []byte)
 		go config.Keeper.Serve(ctx, pipe{t.Context(), there, back})
 		return pipe{t.Context(), back, there}, nil
 	}
-	config.Keeper = keeper.New(self, t.TempDir(), rules, alone, slog.New(slog.DiscardHandler))
+	config.Keeper = statements.New(self, t.TempDir(), rules, alone, slog.New(slog.DiscardHandler))
 	return n.serve(api.New(config, n.nodes[0]))
 }
 
@@ -88,19 +88,19 @@ func testAStatementOutlastsKeepersWhoAllLie(t *testing.T) {
 	check(t, n.client().SetKeepers(t.Context(), 1, 2))
 	rules, quiet := api.Rules(n.config.Network, n.nodes[0]), slog.New(slog.DiscardHandler)
 	dirs := t.TempDir()
-	var keepers [validators]*keeper.Keeper
-	dial := func(_ context.Context, to record.Validator) (keeper.Link, error) {
+	var keepers [validators]*statements.Keeper
+	dial := func(_ context.Context, to record.Validator) (statements.Link, error) {
 		k := keepers[to]
 		if to == 1 || to == 2 { // They say that they have what they are sent, and show it to nobody else.
 			dir, _ := os.MkdirTemp(dirs, "")
-			k = keeper.New(to, dir, rules, nil, quiet)
+			k = statements.New(to, dir, rules, nil, quiet)
 		}
 		there, back := make(chan []byte), make(chan []byte)
 		go k.Serve(t.Context(), pipe{t.Context(), there, back})
 		return pipe{t.Context(), back, there}, nil
 	}
 	for v := range record.Validator(validators) {
-		keepers[v] = keeper.New(v, t.TempDir(), rules, dial, quiet)
+		keepers[v] = statements.New(v, t.TempDir(), rules, dial, quiet)
 	}
 	at := func(v record.Validator) *client.Client {
 		config := n.nodes[0].config
@@ -132,7 +132,7 @@ func testAValidatorThatIsAskedInASearchCannotReadTheStatement(t *testing.T) {
 	check(t, err)
 
 	var shown atomic.Bool
-	dial := func(ctx context.Context, to record.Validator) (keeper.Link, error) {
+	dial := func(ctx context.Context, to record.Validator) (statements.Link, error) {
 		if to != 2 {
 			return nil, os.ErrDeadlineExceeded
 		}
@@ -149,7 +149,7 @@ func testAValidatorThatIsAskedInASearchCannotReadTheStatement(t *testing.T) {
 		return pipe{ctx, back, there}, nil
 	}
 	config := n.nodes[1].config
-	config.Keeper, n.urls = keeper.New(1, t.TempDir(), api.Rules(n.config.Network, n.nodes[1]), dial, slog.New(slog.DiscardHandler)), nil
+	config.Keeper, n.urls = statements.New(1, t.TempDir(), api.Rules(n.config.Network, n.nodes[1]), dial, slog.New(slog.DiscardHandler)), nil
 	n.serve(api.New(config, n.nodes[1]))
 	_, err = n.client().Statements(t.Context(), q.ID)
 	check(t, err)

@@ -52,7 +52,7 @@ func (s *server) awaitOneOff(ctx context.Context, q *client.Question, until clie
 		if q.Reached(until) || stage == client.UntilFinal && q.AppealableUntil.After(due) {
 			break
 		}
-		seen, err := s.find(ctx, wish{id: id, until: stage, timeout: max(time.Until(due), 0)})
+		seen, err := s.find(ctx, readOptions{id: id, until: stage, timeout: max(time.Until(due), 0)})
 		if err != nil {
 			break
 		}

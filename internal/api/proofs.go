@@ -12,7 +12,7 @@ import (
 // A lazyProver puts a reader's challenge on the log when it is first called, and so has synced. It gives nil if there is to be no proof.
 type lazyProver func() (Prover, error)
 
-func (s *server) proverFor(ctx context.Context, want wish) lazyProver {
+func (s *server) proverFor(ctx context.Context, want readOptions) lazyProver {
 	return sync.OnceValues(func() (Prover, error) {
 		if want.challenge == nil {
 			return nil, nil
@@ -33,10 +33,10 @@ func (s *server) proverFor(ctx context.Context, want wish) lazyProver {
 }
 
 // withProof returns an open question as it is proved to stand now, if that is wanted and can be. It may have ended since it was seen.
-func withProof(ctx context.Context, seen sighting, lazily lazyProver) (sighting, error) {
+func withProof(ctx context.Context, seen questionView, lazily lazyProver) (questionView, error) {
 	prover, err := lazily()
 	if err != nil {
-		return sighting{}, err
+		return questionView{}, err
 	} else if prover == nil {
 		return unproved(ctx, seen), nil
 	}
@@ -47,17 +47,17 @@ func withProof(ctx context.Context, seen sighting, lazily lazyProver) (sighting,
 	case errors.Is(err, ErrNoProof):
 		return unproved(ctx, seen), nil
 	case err != nil:
-		return sighting{}, unsure(err)
+		return questionView{}, unsure(err)
 	case proof == nil:
-		return sighting{stage: unsealed}, nil
+		return questionView{stage: unsealed}, nil
 	}
 	if seen.question, err = seen.question.Proving(proof); err != nil {
-		return sighting{}, unsure(err)
+		return questionView{}, unsure(err)
 	}
 	return seen, nil
 }
 
-func unproved(ctx context.Context, seen sighting) sighting {
+func unproved(ctx context.Context, seen questionView) questionView {
 	if seen.question.Status != client.Pending { // which a receipt shows
 		showsUnsealed(ctx)
 	}
@@ -65,12 +65,12 @@ func unproved(ctx context.Context, seen sighting) sighting {
 }
 
 // provesUnknown reports whether a 404 is to have a proof. That has every validator look, which no stranger may cause.
-func (w wish) provesUnknown(ctx context.Context) bool {
+func (w readOptions) provesUnknown(ctx context.Context) bool {
 	return w.challenge != nil && visitOf(ctx).enrolled()
 }
 
 // neverAsked refuses a read of a question that this node lacks, though it is not behind.
-func neverAsked(ctx context.Context, want wish, lazily lazyProver) *problem {
+func neverAsked(ctx context.Context, want readOptions, lazily lazyProver) *problem {
 	p := refuse(http.StatusNotFound, "path.id", "no question %s was ever acknowledged; check the id, or ask it again", want.id)
 	if !want.provesUnknown(ctx) {
 		return p

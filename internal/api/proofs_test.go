@@ -122,7 +122,7 @@ func testOneNodeOfManyProvesAnOpenQuestion(t *testing.T) {
 	check(t, err)
 	read("under appeal", client.Accepted)
 	n.fill("kessa", 1<<registerDepth, "{}", "")
-	if qid, _ := record.ParseQuestionID(id); n.nodes[0].register.Has(qid) {
+	if qid, _ := record.ParseQuestionID(id); n.nodes[0].openTree.Has(qid) {
 		t.Fatal("the register is not bounded")
 	}
 	read("once others have pushed it out", client.Accepted)

@@ -49,8 +49,8 @@ func (s *server) ask(ctx context.Context, in *askInput) (*client.Question, error
 	return s.submitOn(ctx, *l)
 }
 
-// A letter is an ask or an appeal, with the words that stay off the log.
-type letter struct {
+// A submission is an ask or an appeal, with the words that stay off the log.
+type submission struct {
 	*record.Request
 	from     identity
 	text     record.Text
@@ -58,8 +58,8 @@ type letter struct {
 	contract string
 }
 
-// asking makes an authenticated letter of what was sent.
-func (s *server) asking(ctx context.Context, from Credentials, contract, key string, body AskBody) (*letter, error) {
+// asking makes an authenticated submission of what was sent.
+func (s *server) asking(ctx context.Context, from Credentials, contract, key string, body AskBody) (*submission, error) {
 	r := &record.Request{Kind: record.Ask, Key: key, Subject: contract, Metadata: compact(body.Metadata.RawMessage), Links: body.Links}
 	if string(r.Metadata) == "null" {
 		r.Metadata = nil
@@ -73,8 +73,8 @@ func (s *server) asking(ctx context.Context, from Credentials, contract, key str
 	case from.Signature == "" && !bytes.HasPrefix(r.Body, []byte("{")):
 		return nil, refuse(http.StatusUnprocessableEntity, "body.args", "they are not an object; send {} if there are none")
 	}
-	l := &letter{Request: r, contract: contract}
-	if err := s.authenticateLetter(ctx, from, l, "body.statement", body.Statement+lifted, body.Salt); err != nil {
+	l := &submission{Request: r, contract: contract}
+	if err := s.authenticateSubmission(ctx, from, l, "body.statement", body.Statement+lifted, body.Salt); err != nil {
 		return nil, err
 	}
 	l.question = record.QuestionFor(r.App, r.Key)
@@ -93,11 +93,11 @@ func (s *server) appeal(ctx context.Context, in *appealInput) (*client.Question,
 	if err != nil {
 		return nil, err
 	}
-	l := &letter{Request: &record.Request{Kind: record.Appeal, Key: in.keyOr(in.Key), Subject: id.String(), Links: in.Body.Links}, question: id}
+	l := &submission{Request: &record.Request{Kind: record.Appeal, Key: in.keyOr(in.Key), Subject: id.String(), Links: in.Body.Links}, question: id}
 	if in.Body.Overturns != nil {
 		l.Overturns = *in.Body.Overturns
 	}
-	if err := s.authenticateLetter(ctx, in.Credentials, l, "body.reason", in.Body.Reason, in.Body.Salt); err != nil {
+	if err := s.authenticateSubmission(ctx, in.Credentials, l, "body.reason", in.Body.Reason, in.Body.Salt); err != nil {
 		return nil, err
 	}
 	l.contract, err = s.contractOf(ctx, id)
@@ -123,7 +123,7 @@ func (s *server) appeal(ctx context.Context, in *appealInput) (*client.Question,
 }
 
 // submitAppeal tells a stranger nothing of how the question stands. A key may yet become the holder's, so the log must note its refusal.
-func (s *server) submitAppeal(ctx context.Context, l letter) (*client.Question, error) {
+func (s *server) submitAppeal(ctx context.Context, l submission) (*client.Question, error) {
 	stranger := s.requireParty(ctx, l.App, l.contract)
 	if stranger == nil {
 		return s.submitOn(ctx, l)
@@ -142,7 +142,7 @@ func (s *server) submitAppeal(ctx context.Context, l letter) (*client.Question, 
 
 // carryForStranger is [server.carry] for the appeal of a key that is no party. It takes as long, and costs as much, whether or
 // not the question has ended. So it goes by what the books would say to that key's erasure, which is the same either way.
-func (s *server) carryForStranger(ctx context.Context, l letter, stranger error) (*client.Receipt, error) {
+func (s *server) carryForStranger(ctx context.Context, l submission, stranger error) (*client.Receipt, error) {
 	like := s.foretell(&record.Request{
 		Kind: record.Erase, App: l.App, Key: rand.Text(), Subject: l.contract, Body: []byte(l.Subject), Signer: l.Signer, Until: l.Until,
 	})
@@ -162,8 +162,8 @@ func (s *server) carryForStranger(ctx context.Context, l letter, stranger error)
 	return receipt, err
 }
 
-// submitOn gets a letter taken, as it was first sent if that was under another of the application's keys.
-func (s *server) submitOn(ctx context.Context, l letter) (*client.Question, error) {
+// submitOn gets a submission taken, as it was first sent if that was under another of the application's keys.
+func (s *server) submitOn(ctx context.Context, l submission) (*client.Question, error) {
 	q, err := s.deliver(ctx, l)
 	if p, ok := errors.AsType[*problem](err); !ok || p.Code != client.CodeKeyReused {
 		return q, err
@@ -173,14 +173,14 @@ func (s *server) submitOn(ctx context.Context, l letter) (*client.Question, erro
 	return s.deliver(ctx, l)
 }
 
-// deliver gets a letter's request on the log and its text on the keepers'
+// deliver gets a submission's request on the log and its text on the keepers'
 // disks, side by side, and shows the question after that.
-func (s *server) deliver(ctx context.Context, l letter) (*client.Question, error) {
+func (s *server) deliver(ctx context.Context, l submission) (*client.Question, error) {
 	q, err := s.deliverOnce(ctx, l)
 	return q, s.withRefusalProof(ctx, l.Request, err)
 }
 
-func (s *server) deliverOnce(ctx context.Context, l letter) (*client.Question, error) {
+func (s *server) deliverOnce(ctx context.Context, l submission) (*client.Question, error) {
 	receipt, err := s.firstReceipt(ctx, l.Request)
 	if err == nil && receipt == nil {
 		err = s.screen(ctx, l.Request)
@@ -207,7 +207,7 @@ func (s *server) deliverOnce(ctx context.Context, l letter) (*client.Question, e
 	if err != nil {
 		return nil, err
 	}
-	seen, err := s.find(ctx, wish{id: l.question, fresh: true})
+	seen, err := s.find(ctx, readOptions{id: l.question, fresh: true})
 	seen.question.Receipt = receipt
 	if err == nil && record.HolderKey(l.App) != nil {
 		err = s.stillHolds(ctx, l, isRepeat)
@@ -216,7 +216,7 @@ func (s *server) deliverOnce(ctx context.Context, l letter) (*client.Question, e
 }
 
 // stillHolds keeps a holder's old key from reading a question by repeating a request.
-func (s *server) stillHolds(ctx context.Context, l letter, mayBeBehind bool) error {
+func (s *server) stillHolds(ctx context.Context, l submission, mayBeBehind bool) error {
 	if mayBeBehind {
 		if err := visitOf(ctx).heedRevocations(); err != nil {
 			return err
@@ -243,17 +243,17 @@ type QuestionPath struct {
 }
 
 // read finds the question that a path names, for whoever is asking.
-func (s *server) read(ctx context.Context, path QuestionPath, want wish) (sighting, error) {
+func (s *server) read(ctx context.Context, path QuestionPath, want readOptions) (questionView, error) {
 	if want.until != client.Now {
 		visitOf(ctx).due = time.Now().Add(want.timeout + waitSlack)
 	}
 	who, err := s.reader(ctx)
 	if err != nil {
-		return sighting{}, err
+		return questionView{}, err
 	}
 	want.reader = who
 	if want.id, err = questionID(path.ID); err != nil {
-		return sighting{}, err
+		return questionView{}, err
 	}
 	return s.find(ctx, want)
 }
@@ -274,7 +274,7 @@ func (s *server) question(ctx context.Context, in *questionInput) (*client.Quest
 	if in.Wait == "" {
 		timeout = 0
 	}
-	want := wish{until: client.Until(in.Wait), timeout: min(timeout, maxWait)}
+	want := readOptions{until: client.Until(in.Wait), timeout: min(timeout, maxWait)}
 	if challenge, _ := hex.DecodeString(in.Challenge); len(challenge) == len(record.Challenge{}) && want.until != client.UntilFinal {
 		want.challenge = (*record.Challenge)(challenge)
 	}

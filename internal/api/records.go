@@ -22,7 +22,7 @@ type recordInput struct {
 }
 
 func (s *server) record(ctx context.Context, in *recordInput) (*client.Record, error) {
-	seen, err := s.read(ctx, in.QuestionPath, wish{record: true})
+	seen, err := s.read(ctx, in.QuestionPath, readOptions{record: true})
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +42,7 @@ func (s *server) record(ctx context.Context, in *recordInput) (*client.Record, e
 }
 
 func (s *server) export(ctx context.Context, in *QuestionPath) (*dossier.Dossier, error) {
-	seen, err := s.read(ctx, *in, wish{record: true, terms: true})
+	seen, err := s.read(ctx, *in, readOptions{record: true, terms: true})
 	switch {
 	case err != nil:
 		return nil, err

@@ -48,7 +48,7 @@ func (s *server) proveDate(ctx context.Context, r *record.Request) *client.Proof
 	rand.Read(challenge[:])
 	rand.Read(id[:])
 	prove := Prover.Unknown
-	if !visitOf(ctx).enrolled() && !s.affordsStrangersLook() { // See [wish.provesUnknown].
+	if !visitOf(ctx).enrolled() && !s.affordsStrangersLook() { // See [readOptions.provesUnknown].
 		id, _ = record.ParseQuestionID(r.Subject) // If it names no open question, there is no proof.
 		prove = Prover.Open
 	}

@@ -18,7 +18,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
@@ -655,7 +654,7 @@ func TestABearersRefusalHoldsWhateverTheNodesTakeTheTimeToBe(t *testing.T) {
 			n.set(1, func(node *node) { node.lags = c.lags })
 			n.idle(10 * time.Second)
 			first, now := unheard{n.nodes[0], make(chan record.Request, 1)}, time.Now()
-			synctest.Test(t, func(*testing.T) {
+			virtual.Bubble(t, func(*testing.T) {
 				time.Sleep(time.Until(now.Add(c.lead)))
 				r := httptest.NewRequest(http.MethodPost, "/v1/contracts/kessa/questions", strings.NewReader(`{"args":{}}`))
 				r.Header = http.Header{"Authorization": {"Bearer " + token}, "Idempotency-Key": {"k"}}

@@ -25,7 +25,7 @@ func (s *server) planRetry(ctx context.Context, in *QuestionPath) (plan *client.
 	if err != nil {
 		return nil, err
 	}
-	seen, err := s.read(ctx, *in, wish{terms: true})
+	seen, err := s.read(ctx, *in, readOptions{terms: true})
 	if err != nil {
 		return nil, err
 	}

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/fairqueue"
 	"github.com/tallyhall/tallyhall/internal/hall"
-	"github.com/tallyhall/tallyhall/internal/turns"
 )
 
 const (
@@ -16,7 +16,7 @@ const (
 // A scanner lends the hall to reads whose work grows with the number of questions or contracts. No block
 // can be applied meanwhile, so they read in pieces, take turns, and rest in between.
 type scanner struct {
-	turn   *turns.Queue
+	turn   *fairqueue.Queue
 	rested time.Time // when they have rested for all the time that they have had; guarded by the turn
 }
 

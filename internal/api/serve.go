@@ -12,7 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/turns"
+	"github.com/tallyhall/tallyhall/internal/api/limit"
+	"github.com/tallyhall/tallyhall/internal/fairqueue"
 )
 
 // Bounds on a request's head, which is held before any other limit has counted it.
@@ -33,8 +34,8 @@ var errLongHead = errors.New("the request has too many headers")
 // It speaks only HTTP/1, in which a connection holds one request at a time.
 // With HTTP/2 it would hold hundreds, before and after any limit here had counted them.
 func Serve(ctx context.Context, listener net.Listener, connections int, handler http.Handler, certFile, keyFile string) error {
-	door := door{Listener: listener, connections: newRoom(connections)}
-	door.connections.mostLeaving = maxConnections // more than can be waiting for the hall, so that a probe gets in meanwhile
+	// More may be leaving than can be waiting for the hall, so that a probe gets in meanwhile.
+	door := door{Listener: listener, connections: limit.NewQuota(connections, maxConnections)}
 	if certFile != "" || keyFile != "" {
 		certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
 		if err != nil {
@@ -58,7 +59,7 @@ func Serve(ctx context.Context, listener net.Listener, connections int, handler 
 			return context.WithValue(ctx, connectionKey{}, c)
 		},
 		ConnState: func(c net.Conn, state http.ConnState) {
-			c.(*connection).seat.setIdle(state == http.StateIdle)
+			c.(*connection).seat.SetIdle(state == http.StateIdle)
 			if state == http.StateIdle {
 				c.(*connection).headLines.Store(0)
 			}
@@ -93,7 +94,7 @@ func awaitHandlers(handling *sync.RWMutex) {
 // A door hangs up on a client that has its share of connections.
 type door struct {
 	net.Listener
-	connections *room
+	connections *limit.Quota
 	tls         *tls.Config // may be nil
 }
 
@@ -104,7 +105,7 @@ func (d door) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		c := &connection{Conn: conn, hangUp: func() { conn.Close() }}
-		c.seat = d.connections.enter(turns.ClientAt(conn.RemoteAddr().String()), c.hangUp)
+		c.seat = d.connections.Enter(fairqueue.ClientAt(conn.RemoteAddr().String()), c.hangUp)
 		if c.seat == nil {
 			conn.Close()
 			continue
@@ -122,7 +123,7 @@ func (d door) Accept() (net.Conn, error) {
 type connection struct {
 	net.Conn
 	in        *bufio.Reader
-	seat      *seat
+	seat      *limit.Seat
 	hangUp    func() // at once, with no goodbye from TLS
 	headLines atomic.Int64
 }
@@ -154,6 +155,6 @@ func (c *connection) Read(p []byte) (int, error) {
 }
 
 func (c *connection) Close() error {
-	defer c.seat.leave()
+	defer c.seat.Leave()
 	return c.Conn.Close()
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
-	"github.com/tallyhall/tallyhall/internal/api/keeper"
+	"github.com/tallyhall/tallyhall/internal/api/statements"
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
@@ -23,8 +23,8 @@ func statementsPath(id record.QuestionID) string {
 	return "/v1/questions/" + id.String() + "/statements"
 }
 
-// keep begins to put a letter's text on its keepers' disks. The channel receives once it is there.
-func (s *server) keep(ctx context.Context, l *letter) <-chan error {
+// keep begins to put a submission's text on its keepers' disks. The channel receives once it is there.
+func (s *server) keep(ctx context.Context, l *submission) <-chan error {
 	kept := make(chan error, 1)
 	if l.Text == nil {
 		kept <- nil
@@ -47,12 +47,12 @@ func (s *server) keep(ctx context.Context, l *letter) <-chan error {
 
 // roster lists the keepers of a question's texts, and then the validators
 // that follow the last of those by number, so that every node falls to the same ones.
-func (s *server) roster(contract string, id record.QuestionID) (keeper.Roster, error) {
+func (s *server) roster(contract string, id record.QuestionID) (statements.Roster, error) {
 	owner, err := s.Owner(contract)
-	return keeper.NewRoster(s.Keepers(owner).Of(id), s.backend.Epoch().Members()), err
+	return statements.NewRoster(s.Keepers(owner).Of(id), s.backend.Epoch().Members()), err
 }
 
-// Owner implements [keeper.Rules].
+// Owner implements [statements.Rules].
 func (s *server) Owner(contract string) (owner string, _ error) {
 	s.backend.Read(func(h *hall.Hall) {
 		if c := h.Books().Contract(contract); c != nil {
@@ -65,7 +65,7 @@ func (s *server) Owner(contract string) (owner string, _ error) {
 	return owner, nil
 }
 
-// Keepers implements [keeper.Rules].
+// Keepers implements [statements.Rules].
 func (s *server) Keepers(owner string) (keepers record.Keepers) {
 	s.backend.Read(func(h *hall.Hall) { keepers = h.Books().Keepers(owner) }) // The books replace a list, and never change one.
 	return keepers
@@ -81,7 +81,7 @@ func (s *server) contractOf(ctx context.Context, id record.QuestionID) (string, 
 func (s *server) glance(ctx context.Context, id record.QuestionID) (client.Question, error) {
 	seen, err := s.look(id, false)
 	if err == nil && seen.question.ID == "" {
-		seen, err = s.find(ctx, wish{id: id})
+		seen, err = s.find(ctx, readOptions{id: id})
 	}
 	return seen.question, err
 }
@@ -105,7 +105,7 @@ func (s *server) texts(ctx context.Context, who *reader, id record.QuestionID) (
 	if err := s.sync(ctx); err != nil { // An erasure may be newer than a sealed result.
 		return nil, err
 	}
-	seen, err := s.find(ctx, wish{id: id, record: true, fresh: true})
+	seen, err := s.find(ctx, readOptions{id: id, record: true, fresh: true})
 	if err != nil {
 		return nil, err
 	} else if err := s.requireParty(ctx, who.app, seen.question.Contract); err != nil {
@@ -144,13 +144,13 @@ func (s *server) texts(ctx context.Context, who *reader, id record.QuestionID) (
 
 const otherWords = "it was used for this same request, with other words or with words that are no longer kept; that one stands, and a new key would send it twice"
 
-// firstSalt returns the salt with which a letter is one that was taken before, or nil if more than its text
+// firstSalt returns the salt with which a submission is one that was taken before, or nil if more than its text
 // differs. A salt follows from the signer's secret, and the application may have signed with another of its keys.
-func (s *server) firstSalt(ctx context.Context, l *letter) ([]byte, error) {
+func (s *server) firstSalt(ctx context.Context, l *submission) ([]byte, error) {
 	if l.Text == nil {
 		return nil, nil
 	}
-	seen, err := s.find(ctx, wish{id: l.question, record: true, fresh: true})
+	seen, err := s.find(ctx, readOptions{id: l.question, record: true, fresh: true})
 	if err != nil {
 		return nil, err
 	}
@@ -181,8 +181,8 @@ func (s *server) firstSalt(ctx context.Context, l *letter) ([]byte, error) {
 }
 
 // resalt answers the refusal of a key that was used before. If only the salt differs, it signs
-// again with the first one, or else tells that to the letter's signer.
-func (s *server) resalt(ctx context.Context, l *letter, refusal *problem) error {
+// again with the first one, or else tells that to the submission's signer.
+func (s *server) resalt(ctx context.Context, l *submission, refusal *problem) error {
 	salt, err := s.firstSalt(ctx, l)
 	switch {
 	case err != nil:
@@ -201,7 +201,7 @@ func (s *server) resalt(ctx context.Context, l *letter, refusal *problem) error 
 }
 
 // written lists the texts that a question's log entries have hashes of.
-func written(seen sighting) []client.Statement {
+func written(seen questionView) []client.Statement {
 	list, q := []client.Statement{}, &seen.question
 	if q.StatementHash != "" {
 		list = append(list, client.Statement{Kind: "statement", App: q.App, FiledAt: q.AskedAt, Request: q.Request, Hash: q.StatementHash})
@@ -247,7 +247,7 @@ func (s *server) erase(ctx context.Context, in *eraseInput) (*client.Acknowledge
 }
 
 // Rules returns what a node's keeper must learn from the log.
-func Rules(network record.Network, backend Backend) keeper.Rules {
+func Rules(network record.Network, backend Backend) statements.Rules {
 	return rules{&server{cfg: Config{Network: network}, backend: backend}}
 }
 
@@ -299,7 +299,7 @@ func (r rules) isRecent(ctx context.Context, call *record.Call) bool {
 
 // Erased goes by when the text's request reached the log, and by no node's clock. So a copy which
 // comes late is erased too, and a later appeal's reason is not. One whose request never comes is erased.
-func (r rules) Erased(e *keeper.Entry) (erased, sure bool) {
+func (r rules) Erased(e *statements.Entry) (erased, sure bool) {
 	at := r.erasedAt(e.Contract, e.Question, e.Author)
 	if at.UnixMilli() == 0 {
 		return false, true
@@ -308,12 +308,12 @@ func (r rules) Erased(e *keeper.Entry) (erased, sure bool) {
 	return !at.Before(f.filed), !f.mayCome
 }
 
-func (r rules) Orphaned(e *keeper.Entry) bool {
+func (r rules) Orphaned(e *statements.Entry) bool {
 	f := r.fateOf(e)
 	return f.filed.IsZero() && !f.mayCome
 }
 
-func (r rules) Filed(e *keeper.Entry) (bool, error) {
+func (r rules) Filed(e *statements.Entry) (bool, error) {
 	seen, err := r.look(e.Question, e.IsUnnoted())
 	hash, filed := r.filing(e, &seen)
 	switch {
@@ -327,7 +327,7 @@ func (r rules) Filed(e *keeper.Entry) (bool, error) {
 
 // filing returns the hash that the log has for an entry's request, and since when, or a zero time.
 // It needs no vote record, which this node may lack while others still show the text, unless nothing else has the hash.
-func (r rules) filing(e *keeper.Entry, seen *sighting) (hash string, filed time.Time) {
+func (r rules) filing(e *statements.Entry, seen *questionView) (hash string, filed time.Time) {
 	q := &seen.question
 	if q.StatementHash != "" && q.Request == e.Request.String() && q.App == e.Author && q.Contract == e.Contract {
 		return q.StatementHash, q.AskedAt
@@ -353,7 +353,7 @@ type fate struct {
 	mayCome bool      // it may yet find it
 }
 
-func (r rules) fateOf(e *keeper.Entry) fate {
+func (r rules) fateOf(e *statements.Entry) fate {
 	var void bool // its signature. That is read first, so the request cannot have come since the look below.
 	r.backend.Read(func(h *hall.Hall) {
 		void = e.Until <= h.Now().Unix || h.Books().Spent(e.Author, e.Signer, e.Request, e.Until)

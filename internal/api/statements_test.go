@@ -19,7 +19,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api"
-	"github.com/tallyhall/tallyhall/internal/api/keeper"
+	"github.com/tallyhall/tallyhall/internal/api/statements"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/virtual"
@@ -65,7 +65,7 @@ func testAStatementThatIsSentAgainIsNoOrphan(t *testing.T) {
 		r := record.Request{Kind: record.Ask, App: "acme", Key: "k", Subject: "kessa", Body: []byte("{}")}
 		text := record.NewText("We lay at anchor.", &r, n.key)
 		r.Text = text.Hash()
-		entry := record.Encode(&keeper.Entry{
+		entry := record.Encode(&statements.Entry{
 			Question: record.QuestionFor("acme", "k"), Request: r.Digest(), Contract: "kessa", Author: "acme", Unix: time.Now().Add(-age).UnixMilli(), Text: text,
 		})
 		file := filepath.Join(dir, "texts")
@@ -73,8 +73,8 @@ func testAStatementThatIsSentAgainIsNoOrphan(t *testing.T) {
 		check(t, os.WriteFile(file, append(header, entry...), 0o600))
 
 		config := n.nodes[0].config
-		alone := func(context.Context, record.Validator) (keeper.Link, error) { return nil, os.ErrDeadlineExceeded }
-		config.Keeper = keeper.New(0, dir, api.Rules(n.config.Network, n.nodes[0]), alone, slog.New(slog.DiscardHandler))
+		alone := func(context.Context, record.Validator) (statements.Link, error) { return nil, os.ErrDeadlineExceeded }
+		config.Keeper = statements.New(0, dir, api.Rules(n.config.Network, n.nodes[0]), alone, slog.New(slog.DiscardHandler))
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
 		at := n.serve(api.New(config, carrier{node: n.nodes[0], beforeBlock: sync.OnceFunc(func() {
@@ -171,7 +171,7 @@ func (n *network) keepText(r record.Request, words string) {
 	text := record.NewText(words, &r, n.key)
 	r.App, r.Text, r.Until = "acme", text.Hash(), time.Now().Add(record.SignatureLife).UnixMilli()
 	r.Sign(n.config.Network, n.key)
-	check(n.t, n.nodes[0].config.Keeper.Keep(n.t.Context(), keeper.Roster{Named: 1, Order: []record.Validator{0}}, &r, text))
+	check(n.t, n.nodes[0].config.Keeper.Keep(n.t.Context(), statements.Roster{Named: 1, Order: []record.Validator{0}}, &r, text))
 }
 
 // awaitText waits until some words are on the first node's disk, or are not.
@@ -219,7 +219,7 @@ func testAnotherKeysRefusalDestroysNoReason(t *testing.T) {
 	n.runUntil(id, certificate.Accepted)
 	appeal.Until = time.Now().Add(record.SignatureLife).UnixMilli()
 	appeal.Sign(n.config.Network, n.key)
-	check(t, n.nodes[0].config.Keeper.Keep(t.Context(), keeper.Roster{Named: 1, Order: []record.Validator{0}}, &appeal, text))
+	check(t, n.nodes[0].config.Keeper.Keep(t.Context(), statements.Roster{Named: 1, Order: []record.Validator{0}}, &appeal, text))
 	if _, refusal, err := n.nodes[0].Submit(t.Context(), &appeal); refusal != nil || err != nil {
 		t.Fatal(refusal, err)
 	}
@@ -275,7 +275,7 @@ func TestAReplayedErasureDestroysNoLaterReason(t *testing.T) {
 	n.awaitText(words, true)
 	repaired, err := os.ReadFile(filepath.Join(n.nodes[0].dir, "texts"))
 	check(t, err)
-	restart := func(t *testing.T) (dir string, rules keeper.Rules) {
+	restart := func(t *testing.T) (dir string, rules statements.Rules) {
 		dir = t.TempDir()
 		check(t, os.WriteFile(filepath.Join(dir, "texts"), repaired, 0o600))
 		return dir, api.Rules(n.config.Network, n.replayTo(erasure))
@@ -287,7 +287,7 @@ func TestAReplayedErasureDestroysNoLaterReason(t *testing.T) {
 
 	t.Run("at a keeper", func(t *testing.T) {
 		dir, rules := restart(t)
-		k := keeper.New(0, dir, rules, nil, quiet)
+		k := statements.New(0, dir, rules, nil, quiet)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		k.OnErasure(question)
@@ -298,19 +298,19 @@ func TestAReplayedErasureDestroysNoLaterReason(t *testing.T) {
 	t.Run("at one that has left", func(t *testing.T) {
 		dir, rules := restart(t)
 		heirs := t.TempDir()
-		heir := keeper.New(1, heirs, api.Rules(n.config.Network, n.nodes[1]), nil, quiet)
+		heir := statements.New(1, heirs, api.Rules(n.config.Network, n.nodes[1]), nil, quiet)
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
 		running.Go(func() { heir.Run(t.Context()) })
-		dial := func(ctx context.Context, _ record.Validator) (keeper.Link, error) {
+		dial := func(ctx context.Context, _ record.Validator) (statements.Link, error) {
 			there, back := make(chan []byte), make(chan []byte)
 			go heir.Inherit(ctx, pipe{ctx, there, back})
 			return pipe{ctx, back, there}, nil
 		}
-		roster := func(string, record.QuestionID) keeper.Roster {
-			return keeper.Roster{Named: 1, Order: []record.Validator{1}}
+		roster := func(string, record.QuestionID) statements.Roster {
+			return statements.Roster{Named: 1, Order: []record.Validator{1}}
 		}
-		if check(t, keeper.Bequeath(t.Context(), dir, rules, roster, dial, quiet)); !has(heirs) {
+		if check(t, statements.Bequeath(t.Context(), dir, rules, roster, dial, quiet)); !has(heirs) {
 			t.Error("nobody erased the reason, and it was not handed on")
 		}
 	})
@@ -338,7 +338,7 @@ func TestAReasonIsKeptWithoutItsVoteRecord(t *testing.T) {
 
 // A wrongClock is the rules of a keeper whose clock is far from that of the node which asks it. It heeds only the log's date.
 type wrongClock struct {
-	keeper.Rules
+	statements.Rules
 	log *node
 }
 

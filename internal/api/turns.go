@@ -4,14 +4,15 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/turns"
+	"github.com/tallyhall/tallyhall/internal/api/limit"
+	"github.com/tallyhall/tallyhall/internal/fairqueue"
 )
 
 // newTurns returns a queue in which no client can hold every turn of several.
-func newTurns(n int) *turns.Queue { return turns.New(n, max(n*3/4, 1)) }
+func newTurns(n int) *fairqueue.Queue { return fairqueue.New(n, max(n*3/4, 1)) }
 
 // takeTurn waits for a request's turn, for at most turnLimit.
-func takeTurn(ctx context.Context, queue *turns.Queue) (done func(), err error) {
+func takeTurn(ctx context.Context, queue *fairqueue.Queue) (done func(), err error) {
 	if err := ctx.Err(); err != nil { // or a free turn would be given to a request whose client has gone
 		return nil, unsure(err)
 	}
@@ -27,13 +28,15 @@ func takeTurn(ctx context.Context, queue *turns.Queue) (done func(), err error) 
 // largeTurns are taken before a body is read, so a stranger could keep one by sending or reading nothing.
 // One who has had it for strangersTurn gives it up to a client that waits.
 type largeTurns struct {
-	queue   *turns.Queue
-	holders *room // which is never full
+	queue   *fairqueue.Queue
+	holders *limit.Quota // which is never full
 }
 
 const strangersTurn = 2 * time.Second
 
-func newLargeTurns() largeTurns { return largeTurns{newTurns(maxLarge), newRoom(maxRequests)} }
+func newLargeTurns() largeTurns {
+	return largeTurns{newTurns(maxLarge), limit.NewQuota(maxRequests, maxEvicted)}
+}
 
 func (l largeTurns) take(ctx context.Context) (done func(), err error) {
 	v := visitOf(ctx)
@@ -43,7 +46,7 @@ func (l largeTurns) take(ctx context.Context) (done func(), err error) {
 		for tick := time.Tick(strangersTurn / 2); ; {
 			select {
 			case <-tick:
-				l.holders.makeWay(client, strangersTurn)
+				l.holders.MakeWay(client, strangersTurn)
 			case <-waiting.Done():
 				return
 			}
@@ -54,10 +57,10 @@ func (l largeTurns) take(ctx context.Context) (done func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	seat := l.holders.enter(client, v.evict)
+	seat := l.holders.Enter(client, v.evict)
 	v.seats = append(v.seats, seat)
 	return func() {
-		seat.leave()
+		seat.Leave()
 		release()
 	}, nil
 }

@@ -9,9 +9,10 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/api/limit"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/fairqueue"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/turns"
 )
 
 // A visit is one HTTP request, as its handler and the access log see it.
@@ -26,7 +27,7 @@ type visit struct {
 	came     time.Time
 	reached  certificate.Moment // by this node's hall as it came; only of a write
 	cancel   context.CancelFunc // tells the handler that nobody is listening
-	seats    []*seat            // that it holds, besides its connection's
+	seats    []*limit.Seat      // that it holds, besides its connection's
 	body     []byte             // only of a call, whose signature covers it
 	caller   identity           // once that is proved
 	reading  bool               // the reply is for the caller's key alone
@@ -55,10 +56,10 @@ func (v *visit) note(who identity) {
 		return
 	}
 	for _, seat := range v.seats {
-		seat.keep()
+		seat.Keep()
 	}
 	if c := v.connection(); c != nil {
-		c.seat.keep()
+		c.seat.Keep()
 	}
 }
 
@@ -84,7 +85,7 @@ func (v *visit) client() string {
 	if v.enrolled() {
 		return "application " + v.caller.app
 	}
-	return turns.ClientAt(v.request.RemoteAddr)
+	return fairqueue.ClientAt(v.request.RemoteAddr)
 }
 
 // hold counts memory that the client can keep in use by reading slowly.
@@ -99,9 +100,9 @@ func (v *visit) hold(bytes int) (release func(), _ *problem) {
 	return release, nil
 }
 
-// linger counts a request that stays on purpose. Those get only a part of the room, so that an appeal finds some.
+// linger counts a request that stays on purpose. Those get only a part of the quota, so that an appeal finds some.
 func (v *visit) linger() (release func(), _ *problem) {
-	release, ok := v.server.lingering.take(turns.ClientAt(v.request.RemoteAddr), 1)
+	release, ok := v.server.lingering.Take(fairqueue.ClientAt(v.request.RemoteAddr), 1)
 	if !ok {
 		return nil, unsure(errors.New("it is holding too many waits and streams"))
 	}

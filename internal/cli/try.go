@@ -15,7 +15,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/cli/explain"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
-	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/judge/runner"
 	"github.com/tallyhall/tallyhall/internal/lab/saved"
 	"github.com/tallyhall/tallyhall/internal/lab/trial"
 	"github.com/tallyhall/tallyhall/internal/web"
@@ -155,7 +155,7 @@ func (f *pageFlags) add(cmd *cobra.Command) {
 	flags.BoolVar(&f.fetch, "fetch", false, "fetch pages that are not saved yet, and save them")
 }
 
-func (f *pageFlags) web(ctx context.Context, template string) (desk.Web, error) {
+func (f *pageFlags) web(ctx context.Context, template string) (runner.Web, error) {
 	dir := cmp.Or(f.pages, filepath.Join(filepath.Dir(template), pagesDir))
 	if !f.fetch {
 		return saved.Pages{os.DirFS(dir)}, nil

@@ -22,7 +22,7 @@ func closedIn(period string, hours int) string {
 	return fmt.Sprintf(`{"closed": true, "began": %q, "hours": %d, "vague": true}`, period, hours)
 }
 
-// vagueReply is what a desk makes of such a report.
+// vagueReply is what a runner makes of such a report.
 func vagueReply(call *judge.Call, said string) judge.Reply {
 	var fields map[string]json.RawMessage
 	must(0, json.Unmarshal([]byte(said), &fields))

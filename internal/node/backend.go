@@ -142,8 +142,8 @@ func (b backend) ProveAt(height uint64, statement record.Statement) (*seal.Proof
 func (b backend) SealAt(height uint64) (*seal.Proof, error) { return b.replica.SealAt(height) }
 
 func (b backend) Health() api.Health {
-	hogs := b.desk.Hogs()
-	return api.Health{CaughtUp: b.caughtUp(), LacksHistory: b.lacksHistory(), Unheard: b.outbox.Unheard() > longSilence, Overloaded: len(hogs) > 0, Hogs: hogs, Backlog: b.desk.Backlog(), Ended: b.replica.EndedCount(), Forgone: b.forgone.Load()}
+	hogs := b.runner.Hogs()
+	return api.Health{CaughtUp: b.caughtUp(), LacksHistory: b.lacksHistory(), Unheard: b.outbox.Unheard() > longSilence, Overloaded: len(hogs) > 0, Hogs: hogs, Backlog: b.runner.Backlog(), Ended: b.replica.EndedCount(), Forgone: b.forgone.Load()}
 }
 
 // caughtUp is for people and load balancers. No promise rests on it.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api"
-	"github.com/tallyhall/tallyhall/internal/api/keeper"
+	"github.com/tallyhall/tallyhall/internal/api/statements"
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -96,13 +96,13 @@ func (n *node) bequeath(ctx context.Context) error {
 		return err
 	}
 	rules := api.Rules(n.home.Network, backend{n})
-	heirs := func(owner string, id record.QuestionID) keeper.Roster {
-		return keeper.NewRoster(accounts.KeepersAfter(owner, rules.Keepers(owner), len(latest.Validators), latest.Has).Of(id), latest.Members())
+	heirs := func(owner string, id record.QuestionID) statements.Roster {
+		return statements.NewRoster(accounts.KeepersAfter(owner, rules.Keepers(owner), len(latest.Validators), latest.Has).Of(id), latest.Members())
 	}
-	dial := func(ctx context.Context, to record.Validator) (keeper.Link, error) {
+	dial := func(ctx context.Context, to record.Validator) (statements.Link, error) {
 		return n.log.CallAsLeaver(ctx, int(to))
 	}
-	return keeper.Bequeath(ctx, n.home.StatementsDir(), rules, heirs, dial, n.logger)
+	return statements.Bequeath(ctx, n.home.StatementsDir(), rules, heirs, dial, n.logger)
 }
 
 // documents returns those of the epochs that the log has taken, from epoch 1.

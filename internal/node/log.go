@@ -25,7 +25,7 @@ func LogConfig(h *home.Home) (order.Config, error) {
 		return order.Config{}, err
 	}
 	return order.Config{
-		Dir: h.LogDir(), Mark: h.MarkFile(), Network: h.Network.String(), Genesis: h.Genesis.Time, Pace: h.Genesis.Pace, Rules: epoch.Fingerprint(),
+		Dir: h.LogDir(), SignStateFile: h.MarkFile(), Network: h.Network.String(), Genesis: h.Genesis.Time, Pace: h.Genesis.Pace, Rules: epoch.Fingerprint(),
 		Members: g.members(g.begun[0]), Follow: g.follow, Contacts: g.contacts(),
 		Self: int(h.Settings.Self), Key: h.Keys.Signing, Peers: h.Settings.Peers, Listen: cmp.Or(h.Settings.Listen, g.address()),
 	}, nil

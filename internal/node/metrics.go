@@ -12,7 +12,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
-	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/judge/runner"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/order"
@@ -32,9 +32,9 @@ type metrics struct {
 	questionTokens                                     prometheus.Histogram
 	checkpointBytes                                    prometheus.Gauge
 
-	syncSeconds, storeSeconds, intervalSeconds, blockBytes                    prometheus.Histogram
-	gatherSeconds                                                             prometheus.Histogram
-	failedRounds, lateTellers, streamedBlocks, bans, doubleSignatures, scrubs prometheus.Counter
+	syncSeconds, storeSeconds, intervalSeconds, blockBytes                        prometheus.Histogram
+	gatherSeconds                                                                 prometheus.Histogram
+	failedRounds, lateAggregators, streamedBlocks, bans, doubleSignatures, scrubs prometheus.Counter
 
 	laps                                                            laps
 	proposalSeconds, partsSeconds, prevoteSeconds, precommitSeconds prometheus.Histogram
@@ -61,8 +61,8 @@ func newMetrics(n *node) *metrics {
 		own.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}
 
-	spent := func(name, help string, of func(desk.Counts) time.Duration) {
-		own.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return of(n.desk.Counts()).Seconds() })
+	spent := func(name, help string, of func(runner.Counts) time.Duration) {
+		own.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return of(n.runner.Counts()).Seconds() })
 	}
 
 	gauge("height", "The last block applied.", func() float64 { return float64(n.replica.Now().Height) })
@@ -135,22 +135,22 @@ func newMetrics(n *node) *metrics {
 	gauge("damaged_at_seconds", "When this process began to replace damaged data, in Unix time; 0 if it has not.", func() float64 { return float64(n.damagedAt) })
 	gauge("unrepaired_keepers", "Validators that may lack statements which this one has, and which they should keep.", func() float64 { return float64(n.keeper.Unrepaired(context.Background())) })
 	gauge("overloaded", "1 while this validator refuses new questions.", func() float64 { return oneIf(backend{n}.Health().Overloaded) })
-	gauge("model_backlog_seconds", "How long new work would queue for the model.", func() float64 { return n.desk.Backlog().Seconds() })
+	gauge("model_backlog_seconds", "How long new work would queue for the model.", func() float64 { return n.runner.Backlog().Seconds() })
 	total("log_bytes_total", "Bytes of entries on the log, since the genesis.", n.replica.LogBytes)
-	total("fetches_total", "Pages fetched, or tried.", func() uint64 { return n.desk.Counts().Fetches })
-	total("fetch_errors_total", "Fetches that failed.", func() uint64 { return n.desk.Counts().FetchErrors })
-	total("fetch_rate_waits_total", "Fetches that were put off, since they got no turn at their site's rate.", func() uint64 { return n.desk.Counts().RateWaits })
-	total("model_calls_total", "Calls to the model.", func() uint64 { return n.desk.Counts().Calls })
-	total("votes_total", "Votes that this validator has committed to.", func() uint64 { return n.desk.Counts().Votes })
-	spent("fetch_seconds_total", "Time that fetches took, added up.", func(c desk.Counts) time.Duration { return c.FetchTime })
-	spent("model_call_seconds_total", "Time that calls to the model took, added up.", func(c desk.Counts) time.Duration { return c.CallTime })
-	spent("vote_seconds_total", "Time from each duty to its vote, added up.", func(c desk.Counts) time.Duration { return c.VoteTime })
-	total("model_pages_total", "Pages that the model has read.", func() uint64 { return n.desk.Counts().PagesRead })
-	total("model_input_tokens_total", "Tokens sent to the model, as its provider counts them.", func() uint64 { return n.desk.Counts().InputTokens })
-	total("model_output_tokens_total", "Tokens in the model's replies.", func() uint64 { return n.desk.Counts().OutputTokens })
-	total("model_cancelled_total", "Calls that were cancelled to free their slots, since no seat needed them any more.", func() uint64 { return n.desk.Counts().Cancelled })
-	total("model_malformed_total", "Replies that could not be used.", func() uint64 { return n.desk.Counts().Malformed })
-	total("model_errors_total", "Calls that failed or got a malformed reply.", func() uint64 { return n.desk.Counts().CallErrors })
+	total("fetches_total", "Pages fetched, or tried.", func() uint64 { return n.runner.Counts().Fetches })
+	total("fetch_errors_total", "Fetches that failed.", func() uint64 { return n.runner.Counts().FetchErrors })
+	total("fetch_rate_waits_total", "Fetches that were put off, since they got no turn at their site's rate.", func() uint64 { return n.runner.Counts().RateWaits })
+	total("model_calls_total", "Calls to the model.", func() uint64 { return n.runner.Counts().Calls })
+	total("votes_total", "Votes that this validator has committed to.", func() uint64 { return n.runner.Counts().Votes })
+	spent("fetch_seconds_total", "Time that fetches took, added up.", func(c runner.Counts) time.Duration { return c.FetchTime })
+	spent("model_call_seconds_total", "Time that calls to the model took, added up.", func(c runner.Counts) time.Duration { return c.CallTime })
+	spent("vote_seconds_total", "Time from each duty to its vote, added up.", func(c runner.Counts) time.Duration { return c.VoteTime })
+	total("model_pages_total", "Pages that the model has read.", func() uint64 { return n.runner.Counts().PagesRead })
+	total("model_input_tokens_total", "Tokens sent to the model, as its provider counts them.", func() uint64 { return n.runner.Counts().InputTokens })
+	total("model_output_tokens_total", "Tokens in the model's replies.", func() uint64 { return n.runner.Counts().OutputTokens })
+	total("model_cancelled_total", "Calls that were cancelled to free their slots, since no seat needed them any more.", func() uint64 { return n.runner.Counts().Cancelled })
+	total("model_malformed_total", "Replies that could not be used.", func() uint64 { return n.runner.Counts().Malformed })
+	total("model_errors_total", "Calls that failed or got a malformed reply.", func() uint64 { return n.runner.Counts().CallErrors })
 
 	return &metrics{
 		handler:       promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
@@ -185,7 +185,7 @@ func newMetrics(n *node) *metrics {
 		responseSeconds:  seconds("block_response_seconds", "Time from a block's decision to having its duties and its root.", 0.001),
 		failedRounds:     counter("failed_rounds_total", "Rounds of consensus that this node left without a block."),
 		streamedBlocks:   counter("streamed_blocks_total", "Blocks whose bytes reached this node ahead of their proposals."),
-		lateTellers:      counter("late_tellers_total", "Times that this node flooded votes, since the proposer had not collected them in time."),
+		lateAggregators:  counter("late_tellers_total", "Times that this node flooded votes, since the proposer had not collected them in time."),
 		bans:             counter("peer_bans_total", "Times that this node has banned a peer for sending junk."),
 		doubleSignatures: counter("double_signatures_total", "Validators that this node has seen sign twice at one step of the log."),
 		blockBytes: own.NewHistogram(prometheus.HistogramOpts{
@@ -239,8 +239,8 @@ func (m *metrics) RoundFailed() { m.failedRounds.Inc() }
 // Rebuilt implements [order.Watcher].
 func (m *metrics) Rebuilt() { m.streamedBlocks.Inc() }
 
-// TellerLate implements [order.Watcher].
-func (m *metrics) TellerLate() { m.lateTellers.Inc() }
+// AggregatorLate implements [order.Watcher].
+func (m *metrics) AggregatorLate() { m.lateAggregators.Inc() }
 
 // Banned implements [order.Watcher].
 func (m *metrics) Banned(int) { m.bans.Inc() }

@@ -5,7 +5,7 @@
 //	outbox ──▶ log ──▶ inspector ──▶ replica (hall, seals, store)
 //	 ▲  ▲                             │    │
 //	 │  └────────── shares ───────────┘    │ duties
-//	 └───────────── votes ────── desk ◀────┘
+//	 └───────────── votes ───── runner ◀───┘
 //
 // A node has no shutdown to get right: stopping it and killing it are the same,
 // and it starts again from its checkpoint and the log. If the log has been
@@ -34,11 +34,11 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/api/accesslog"
-	"github.com/tallyhall/tallyhall/internal/api/keeper"
+	"github.com/tallyhall/tallyhall/internal/api/statements"
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
 	"github.com/tallyhall/tallyhall/internal/judge"
-	"github.com/tallyhall/tallyhall/internal/judge/desk"
 	"github.com/tallyhall/tallyhall/internal/judge/lookout"
+	"github.com/tallyhall/tallyhall/internal/judge/runner"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
@@ -66,11 +66,11 @@ type node struct {
 	replica   *replica.Replica
 	log       *order.Comet
 	outbox    *outbox.Outbox
-	desk      *desk.Desk
+	runner    *runner.Runner
 	pages     *web.Fetcher
-	notebook  *desk.Notebook
+	notebook  *runner.Notebook
 	webhooks  *webhook.Board
-	keeper    *keeper.Keeper
+	keeper    *statements.Keeper
 	accessLog *accesslog.File
 	pace      pace.Meter
 	workload  order.Workload
@@ -242,8 +242,8 @@ func (n *node) live(ctx context.Context) (err error) {
 		hooks.Donor(donor)
 	}
 	n.donor.Store(donor)
-	n.notebook = desk.NewNotebook(h.GroundsDir(), len(h.Genesis.Validators), n.logger)
-	n.desk = desk.New(judge.Config{
+	n.notebook = runner.NewNotebook(h.GroundsDir(), len(h.Genesis.Validators), n.logger)
+	n.runner = runner.New(judge.Config{
 		Self: h.Settings.Self, Secret: [32]byte(h.Keys.Salt), Slots: h.Settings.Slots, Pace: n.pace.Seats, Transcribe: n.transcribe,
 	}, pages, reader, n.notebook, n.outbox.Say)
 	switch err := n.run(ctx); {
@@ -304,7 +304,7 @@ func (n *node) run(parent context.Context) error {
 	parts.Go(func() error { n.weedAppeals(ctx); return nil })
 	parts.Go(func() error { n.foreseeAppeals(ctx); return nil })
 	parts.Go(func() error { n.pace.Run(ctx); return nil })
-	parts.Go(func() error { n.desk.Run(ctx); return nil })
+	parts.Go(func() error { n.runner.Run(ctx); return nil })
 	parts.Go(func() error { n.webhooks.Run(ctx, api.Feed(backend{n})); return nil })
 	parts.Go(func() error { n.transcripts.Run(ctx); return nil })
 	parts.Go(func() error { n.keeper.Run(ctx); return nil })

@@ -8,8 +8,8 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/opentree"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/register"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
@@ -21,7 +21,7 @@ type challenged struct {
 	backend
 	question record.QuestionID
 	joined   []byte
-	page     *register.Page
+	page     *opentree.Page
 	inPage   seal.Proof
 }
 
@@ -35,7 +35,7 @@ func (b backend) Challenge(ctx context.Context, challenge record.Challenge, id r
 	}
 	// A batch that is too long goes in parts, and the one with its nonce may land first.
 	for err = hearBack(ctx, sent.Back); err == nil; err = b.Sync(ctx) {
-		page, inPage := b.replica.Register().ProveRecent(record.Statement{Challenges: new(record.ChallengesDigest(sent.Joined))})
+		page, inPage := b.replica.OpenTree().ProveRecent(record.Statement{Challenges: new(record.ChallengesDigest(sent.Joined))})
 		if page != nil {
 			return &challenged{b, id, sent.Joined, page, inPage}, nil
 		}
@@ -43,9 +43,9 @@ func (b backend) Challenge(ctx context.Context, challenge record.Challenge, id r
 	return nil, err
 }
 
-// lookFor returns what has every validator enter a question in the register, if it is not there.
+// lookFor returns what has every validator enter a question in the tree of open questions, if it is not there.
 func (b backend) lookFor(id record.QuestionID) (look record.Records) {
-	if !b.replica.Register().Has(id) {
+	if !b.replica.OpenTree().Has(id) {
 		look.Looks = []record.QuestionID{id}
 	}
 	return look
@@ -71,7 +71,7 @@ func (c *challenged) Open(ctx context.Context) (*client.OpenProof, error) {
 
 func (c *challenged) Unknown(ctx context.Context) (*client.OpenProof, error) {
 	for looks := 1; ; looks++ {
-		page, unknown := c.replica.Register().ProveRecent(record.Statement{Unknown: &c.question})
+		page, unknown := c.replica.OpenTree().ProveRecent(record.Statement{Unknown: &c.question})
 		if page != nil && page.Height >= c.page.Height {
 			return c.sealed(ctx, page, unknown)
 		} else if looks == mostLooks {
@@ -84,9 +84,9 @@ func (c *challenged) Unknown(ctx context.Context) (*client.OpenProof, error) {
 	}
 }
 
-func (c *challenged) sealed(ctx context.Context, page *register.Page, entry seal.Proof) (_ *client.OpenProof, err error) {
+func (c *challenged) sealed(ctx context.Context, page *opentree.Page, entry seal.Proof) (_ *client.OpenProof, err error) {
 	var seals [2]seal.Proof
-	for i, page := range [...]*register.Page{c.page, page} {
+	for i, page := range [...]*opentree.Page{c.page, page} {
 		if seals[i], err = c.replica.Sealed(ctx, page); err != nil {
 			return nil, fmt.Errorf("it has no seal of height %d: %w", page.Height, err)
 		}
@@ -98,7 +98,7 @@ func (b backend) ProveRecent(ctx context.Context, statement record.Statement) (*
 	if b.replica.SealsStalled() {
 		return nil, api.ErrNoProof
 	}
-	page, inPage := b.replica.Register().ProveRecent(statement)
+	page, inPage := b.replica.OpenTree().ProveRecent(statement)
 	if page == nil {
 		return nil, nil
 	}

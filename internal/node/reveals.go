@@ -9,7 +9,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 )
 
-// A sharedLookout is locked until the desk has been told, so that no release overtakes the reveal that it stands for.
+// A sharedLookout is locked until the runner has been told, so that no release overtakes the reveal that it stands for.
 type sharedLookout struct {
 	sync.Mutex
 	*lookout.Lookout
@@ -21,7 +21,7 @@ func (n *node) lookAhead(block *replica.Block) {
 	defer n.lookout.Unlock()
 	if reveals := n.lookout.See(block.Batches); len(reveals) > 0 {
 		n.metrics.earlyReveals.Add(float64(len(reveals)))
-		n.desk.Foresee(reveals)
+		n.runner.Foresee(reveals)
 	}
 }
 
@@ -35,5 +35,5 @@ func (n *node) assign(block *replica.Block, effects *hall.Effects, duties []kern
 	if n.working.Load() == nil {
 		n.lookout.Forget()
 	}
-	n.desk.Assign(effects.Now.Clock, n.lookout.Follow(block.Batches, duties, effects.Closings))
+	n.runner.Assign(effects.Now.Clock, n.lookout.Follow(block.Batches, duties, effects.Closings))
 }

@@ -9,7 +9,7 @@ import (
 	"net/http/pprof"
 
 	"github.com/tallyhall/tallyhall/internal/api"
-	"github.com/tallyhall/tallyhall/internal/api/keeper"
+	"github.com/tallyhall/tallyhall/internal/api/statements"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/web"
 )
@@ -57,11 +57,11 @@ func haltedMetrics(w http.ResponseWriter, _ *http.Request) {
 	_, _ = io.WriteString(w, "# TYPE tallyhall_halted gauge\ntallyhall_halted 1\n")
 }
 
-func (n *node) newKeeper() *keeper.Keeper {
-	dial := func(ctx context.Context, to record.Validator) (keeper.Link, error) {
+func (n *node) newKeeper() *statements.Keeper {
+	dial := func(ctx context.Context, to record.Validator) (statements.Link, error) {
 		return n.call(ctx, int(to), callKeeper)
 	}
-	return keeper.New(n.home.Settings.Self, n.home.StatementsDir(), api.Rules(n.home.Network, backend{n}), dial, n.logger)
+	return statements.New(n.home.Settings.Self, n.home.StatementsDir(), api.Rules(n.home.Network, backend{n}), dial, n.logger)
 }
 
 func profiler() http.Handler {

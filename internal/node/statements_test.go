@@ -35,7 +35,7 @@ func (n *network) through(v *cluster.Node) *client.Client {
 	return c
 }
 
-func (n *network) startClaimant(desk *client.Client) *claimant {
+func (n *network) startClaimant(runner *client.Client) *claimant {
 	ctx, cancel := context.WithCancel(n.ctx)
 	var filing sync.WaitGroup
 	c := &claimant{network: n, filed: map[string]string{}, stop: func() { cancel(); filing.Wait() }}
@@ -45,7 +45,7 @@ func (n *network) startClaimant(desk *client.Client) *claimant {
 			for i := 0; ctx.Err() == nil; i++ {
 				key := fmt.Sprint("told-", clerk, "-", i)
 				words := "We lay at anchor, says " + key + "."
-				if q, err := desk.Ask(ctx, dev.Contract, key, json.RawMessage("{}"), client.WithStatement(words)); err == nil {
+				if q, err := runner.Ask(ctx, dev.Contract, key, json.RawMessage("{}"), client.WithStatement(words)); err == nil {
 					c.mu.Lock()
 					c.filed[q.ID] = words
 					c.mu.Unlock()

@@ -8,7 +8,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/judge"
-	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/judge/runner"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/node/home"
@@ -44,7 +44,7 @@ func (n *node) newTranscripts() *transcripts.Store {
 }
 
 func (n *node) transcribe(pages []judge.Shown) *record.TranscriptDigest {
-	return n.transcripts.Save(desk.Transcribe(pages, n.pages.IsKeyed))
+	return n.transcripts.Save(runner.Transcribe(pages, n.pages.IsKeyed))
 }
 
 // wantTranscripts takes this validator's share of those that a block has shown to matter. An ending is a second chance, for a validator that was away.

@@ -51,7 +51,7 @@ func (n *node) Decided(block *replica.Block, applied replica.Applied) error {
 	if n.outbox.Greeted() {
 		n.work(block, applied, behind || n.working.Load() == nil && n.log.Head() > block.Height+leastLag)
 	}
-	n.desk.Then(judged)
+	n.runner.Then(judged)
 	n.wantTranscripts(&applied.Effects.Effects)
 	return nil
 }
@@ -82,7 +82,7 @@ func (n *node) work(block *replica.Block, applied replica.Applied, behind bool) 
 	if behind {
 		if n.working.Store(nil); wasWorking {
 			n.logger.Warn("fell behind the log", "height", now.Height, "log", n.log.Head())
-			n.desk.DropTasks()
+			n.runner.DropTasks()
 		}
 		n.assign(block, &applied.Effects, releases(duties))
 		return
@@ -108,7 +108,7 @@ func releases(duties []kernel.Duty) []kernel.Duty {
 // foresee has the judge begin on seats to which the log is about to call it. Any goroutine may call it.
 func (n *node) foresee(duties []kernel.Duty) {
 	if len(duties) > 0 && n.working.Load() != nil {
-		n.desk.Foresee(duties)
+		n.runner.Foresee(duties)
 	}
 }
 

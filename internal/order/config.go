@@ -27,9 +27,9 @@ type Member struct {
 type Config struct {
 	// Dir holds the log's data. It may be lost or rolled back.
 	Dir string
-	// Mark is the file that says how far Key has signed. Keep it with that key, and
+	// SignStateFile is the file that says how far Key has signed. Keep it with that key, and
 	// never restore it from a copy. Call Found on it once, when the key is new.
-	Mark string
+	SignStateFile string
 
 	Network string
 	Genesis time.Time
@@ -55,7 +55,7 @@ type Config struct {
 	// Listen is the host:port to listen at. A founder's default is its Addr.
 	Listen string
 	// Adrift says that this validator's address is not known yet. Until [Comet.Move] the node only follows
-	// the log: it offers no nonce, so it displaces no other. That needs a mark that is lost, and cannot vote without one.
+	// the log: it offers no nonce, so it displaces no other. That needs a sign state that is lost, and cannot vote without one.
 	Adrift bool
 
 	// Peers is how many peers a node keeps when all is well. The default is 6.
@@ -135,8 +135,8 @@ type Watcher interface {
 	Wrote(took time.Duration, toSign bool)
 	// RoundFailed reports that this node left a round with no block.
 	RoundFailed()
-	// TellerLate reports that this node flooded votes, since their step did not end in time.
-	TellerLate()
+	// AggregatorLate reports that this node flooded votes, since their step did not end in time.
+	AggregatorLate()
 	// Rebuilt reports a block that this node put together from its proposer's stream. It may be called concurrently.
 	Rebuilt()
 	// Decided reports a block, and how long it came after the last.
@@ -149,7 +149,7 @@ type unwatched struct{}
 
 func (unwatched) Wrote(time.Duration, bool)    {}
 func (unwatched) RoundFailed()                 {}
-func (unwatched) TellerLate()                  {}
+func (unwatched) AggregatorLate()              {}
 func (unwatched) Rebuilt()                     {}
 func (unwatched) Decided(Block, time.Duration) {}
 func (unwatched) Banned(int)                   {}
@@ -175,7 +175,7 @@ func (cfg *Config) complete() error {
 		return err
 	}
 	switch {
-	case cfg.Dir == "" || cfg.Mark == "" || cfg.Network == "" || cfg.Genesis.IsZero():
+	case cfg.Dir == "" || cfg.SignStateFile == "" || cfg.Network == "" || cfg.Genesis.IsZero():
 		return errors.New("the log needs a directory, a mark, a network and a genesis time")
 	case cfg.Self < 0 || len(cfg.Key) != ed25519.PrivateKeySize:
 		return errors.New("the log needs a member's number and private key")

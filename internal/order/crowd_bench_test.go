@@ -68,7 +68,7 @@ func BenchmarkCrowd(b *testing.B) {
 
 // config describes the real node, which is the last to propose, and returns everybody's keys.
 func (p crowdPlan) config(b *testing.B) (cfg Config, keys []ed25519.PrivateKey) {
-	cfg = Config{Dir: b.TempDir(), Mark: newMark(b), Network: "crowd", Genesis: p.Genesis}
+	cfg = Config{Dir: b.TempDir(), SignStateFile: newSignStateFile(b), Network: "crowd", Genesis: p.Genesis}
 	for i, addr := range p.Addrs {
 		seed := sha256.Sum256(fmt.Append(nil, i))
 		keys = append(keys, ed25519.NewKeyFromSeed(seed[:]))
@@ -94,7 +94,7 @@ func (p crowdPlan) measure(b *testing.B) {
 	cfg, _ := p.config(b)
 	meter := new(meter)
 	cfg.Watch = meter
-	sure(0, Found(cfg.Mark, cfg.Members[cfg.Self].Key))
+	sure(0, Found(cfg.SignStateFile, cfg.Members[cfg.Self].Key))
 	node := sure(Open(cfg))
 	defer node.Close()
 	var height uint64

@@ -44,8 +44,8 @@ func followDecree(earlier [][]byte, document []byte) ([]Member, error) {
 func (c *cluster) recruit(member int) (node int) {
 	cfg := c.configs[0]
 	_, cfg.Key, _ = ed25519.GenerateKey(nil)
-	cfg.Self, cfg.Dir, cfg.Mark, cfg.Listen = member, c.t.TempDir(), newMark(c.t), freeAddr(c.t)
-	if err := Found(cfg.Mark, cfg.Key.Public().(ed25519.PublicKey)); err != nil {
+	cfg.Self, cfg.Dir, cfg.SignStateFile, cfg.Listen = member, c.t.TempDir(), newSignStateFile(c.t), freeAddr(c.t)
+	if err := Found(cfg.SignStateFile, cfg.Key.Public().(ed25519.PublicKey)); err != nil {
 		c.t.Fatal(err)
 	}
 	c.configs, c.disks, c.nodes = append(c.configs, cfg), append(c.disks, vfs.NewCrashableMem()), append(c.nodes, nil)

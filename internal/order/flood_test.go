@@ -30,7 +30,7 @@ func TestAFewMembersCannotFillABlock(t *testing.T) {
 
 func TestAFloodOfOffersIsDroppedUnchecked(t *testing.T) {
 	checks := 0
-	c := &courier{
+	c := &txForwarder{
 		Comet:  &Comet{cfg: Config{Check: func([]byte) error { checks++; return nil }}},
 		offers: []*rate.Limiter{rate.NewLimiter(0, offerBurst), rate.NewLimiter(0, offerBurst)},
 	}

@@ -15,24 +15,24 @@ import (
 
 // gossip floods consensus messages over the peer graph.
 //
-// Each valid message of a height goes on that height's shelf. Each peer says
-// where it is, and is sent from the shelf, at once, whatever it can use there
+// Each valid message of a height goes into that height's cache. Each peer says
+// where it is, and is sent from the cache, at once, whatever it can use there
 // and is not known to have. Links are reliable and a new link starts from the
-// front of the shelf, so whatever one honest node holds reaches the others.
+// front of the cache, so whatever one honest node holds reaches the others.
 type gossip struct {
 	*Comet
-	seed        maphash.Seed
-	sieve, told *sieve // for the votes that peers pass on, and those that come to this node as their teller
-	checked     *checked
+	seed                             maphash.Seed
+	voteVerifier, aggregatorVerifier *voteVerifier // for the votes that peers pass on, and those that come to this node as their aggregator
+	checked                          *checked
 	// intake is held while a proposal or a part, already decoded, is handed to
 	// consensus, so that no part can overtake its proposal. It also guards the part sets.
 	intake sync.Mutex
-	// passing is held while checked votes go to the shelf and to consensus, so that
+	// passing is held while checked votes go into the cache and to consensus, so that
 	// both take the same one from a validator that has cast two.
 	passing sync.Mutex
 	// checkingDemand keeps links that bring the same demands at once from each checking them.
 	checkingDemand sync.Mutex
-	// checkingTally does the same for several tellers' tallies. It is a channel, since its holder waits for a timer.
+	// checkingTally does the same for several aggregators' tallies. It is a channel, since its holder waits for a timer.
 	checkingTally chan struct{}
 	draft         *draft // for consensus's goroutine alone
 	flooded       flooded
@@ -41,15 +41,15 @@ type gossip struct {
 	mu             sync.Mutex
 	at             position
 	called         position // the last round that has had its last call
-	open, previous *shelf
+	open, previous *heightCache
 	streams        streams
 	peers          []*peer
 	pruned         map[mesh.Key]pruning // outlasts links, since a scout's may be brief
-	news           time.Time            // when a message was last shelved
+	news           time.Time            // when a message was last cached
 }
 
-// A shelf holds the messages of one height.
-type shelf struct {
+// A heightCache holds the messages of one height.
+type heightCache struct {
 	height  int64
 	seen    map[itemID]*item    // includes the unchecked
 	items   []*item             // the valid ones, in order of arrival
@@ -60,7 +60,7 @@ type shelf struct {
 	voted   map[voterSlot]bool
 	turnout map[slot]int // how many have
 
-	telling
+	aggregation
 	spreads [stripedRounds]spread
 	demands *demands // which are also of use at the next height
 }
@@ -80,27 +80,27 @@ type voterSlot struct {
 // An itemID is the hash of a message.
 type itemID uint64
 
-// An item that is shelved has a frame, or else a vote to be packed with others.
+// An item that is cached has a frame, or else a vote to be packed with others.
 type item struct {
 	frame   frame
 	vote    *packedVote
 	part    uint32 // which one, if the frame is bulky
 	holders []*peer
-	shelved bool
+	cached  bool
 }
 
 func newGossip(c *Comet, at position) *gossip {
 	return &gossip{
-		Comet: c, seed: maphash.MakeSeed(), sieve: newSieve(atOnce), told: newSieve(keptBack), checked: newChecked(), checkingTally: make(chan struct{}, 1),
-		at: at, news: time.Now(), pruned: map[mesh.Key]pruning{}, open: newShelf(at.height), previous: newShelf(0),
+		Comet: c, seed: maphash.MakeSeed(), voteVerifier: newVoteVerifier(atOnce), aggregatorVerifier: newVoteVerifier(keptBack), checked: newChecked(), checkingTally: make(chan struct{}, 1),
+		at: at, news: time.Now(), pruned: map[mesh.Key]pruning{}, open: newHeightCache(at.height), previous: newHeightCache(0),
 	}
 }
 
-func newShelf(height int64) *shelf {
-	return &shelf{
+func newHeightCache(height int64) *heightCache {
+	return &heightCache{
 		height: height, seen: map[itemID]*item{}, blocks: map[int32]*proposed{}, fresh: map[mesh.Key]int{},
 		shown: map[majority]bool{}, voted: map[voterSlot]bool{}, turnout: map[slot]int{}, demands: newDemands(),
-		telling: newTelling(),
+		aggregation: newAggregation(),
 	}
 }
 
@@ -112,7 +112,7 @@ func (g *gossip) onStep(rs *cstypes.RoundState) {
 		g.callLast()
 	}
 	if rs.Height != g.at.height {
-		g.previous, g.open = g.open, newShelf(rs.Height)
+		g.previous, g.open = g.open, newHeightCache(rs.Height)
 	}
 	g.at = position{rs.Height, rs.Round}
 	if rs.Step == cstypes.RoundStepPrevote {
@@ -153,15 +153,15 @@ func (g *gossip) announce() {
 	g.wakePeers()
 }
 
-// onVote takes each vote that consensus has counted. One that the sieve has not shelved leaves at once, for its tellers if it is this node's own.
+// onVote takes each vote that consensus has counted. One that the verifier has not cached leaves at once, for its aggregators if it is this node's own.
 func (g *gossip) onVote(rs *cstypes.RoundState, v *types.Vote, own bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if it := g.shelveVote(v, new(packVote(v))); it != nil {
+	if it := g.cacheVote(v, new(packVote(v))); it != nil {
 		it.frame = newFrame(kindVote, position{v.Height, v.Round}, encode(v.ToProto()))
 		when := atOnce
 		if own {
-			when = g.tell(v, it.frame)
+			when = g.sendToAggregators(v, it.frame)
 		}
 		g.passOn(it, slotOf(v).slot, when)
 		g.wakePeers() // Demands leave with a vote, wherever that goes.
@@ -183,9 +183,9 @@ func (g *gossip) onProposed(own consensus.Message) {
 		at := position{m.Proposal.Height, m.Proposal.Round}
 		g.tellMade()
 		g.deal(at, m.Proposal.BlockID.PartSetHeader.Total)
-		g.shelve(newFrame(kindProposal, at, encode(m.Proposal.ToProto())))
+		g.cache(newFrame(kindProposal, at, encode(m.Proposal.ToProto())))
 	case *consensus.BlockPartMessage:
-		g.shelvePart(partFrame(position{m.Height, m.Round}, m.Part), m.Part.Index)
+		g.cachePart(partFrame(position{m.Height, m.Round}, m.Part), m.Part.Index)
 	}
 }
 
@@ -194,7 +194,7 @@ func (g *gossip) idOf(f frame) itemID { return itemID(maphash.Bytes(g.seed, f)) 
 func (g *gossip) idOfVote(v packedVote) itemID { return itemID(maphash.Comparable(g.seed, v)) }
 
 // find returns a message's item, and adds it if need be.
-func (s *shelf) find(id itemID) (it *item, known bool) {
+func (s *heightCache) find(id itemID) (it *item, known bool) {
 	if it, known = s.seen[id]; !known {
 		it = &item{}
 		s.seen[id] = it
@@ -202,7 +202,7 @@ func (s *shelf) find(id itemID) (it *item, known bool) {
 	return it, known
 }
 
-// makePlace shelves an item for the caller to fill. It returns nil if the message is shelved already, or of another height.
+// makePlace caches an item for the caller to fill. It returns nil if the message is cached already, or of another height.
 func (g *gossip) makePlace(height int64, id itemID) *item {
 	it := g.reserve(height, id)
 	if it != nil {
@@ -217,22 +217,22 @@ func (g *gossip) reserve(height int64, id itemID) *item {
 		return nil
 	}
 	it, _ := g.open.find(id)
-	if it.shelved {
+	if it.cached {
 		return nil
 	}
-	it.shelved, g.news = true, time.Now()
+	it.cached, g.news = true, time.Now()
 	return it
 }
 
-func (g *gossip) shelve(f frame) {
+func (g *gossip) cache(f frame) {
 	if it := g.makePlace(f.at().height, g.idOf(f)); it != nil {
 		g.open.fill(it, f)
 		g.wakePeers()
 	}
 }
 
-// shelveVote is reserve for a vote.
-func (g *gossip) shelveVote(v *types.Vote, packed *packedVote) *item {
+// cacheVote is reserve for a vote.
+func (g *gossip) cacheVote(v *types.Vote, packed *packedVote) *item {
 	it := g.reserve(v.Height, g.idOfVote(*packed))
 	if place := slotOf(v); it != nil && !g.open.voted[place] {
 		g.open.voted[place] = true
@@ -245,19 +245,19 @@ func (g *gossip) shelveVote(v *types.Vote, packed *packedVote) *item {
 	return it
 }
 
-// shelveFirsts shelves checked votes, but for a validator's second in one step. Only consensus knows if that is of use.
+// cacheFirsts caches checked votes, but for a validator's second in one step. Only consensus knows if that is of use.
 // It divides them into those that can travel as a convoy, and the rest.
-func (g *gossip) shelveFirsts(when haste, votes []*types.Vote) (convoy, rest []*types.Vote) {
+func (g *gossip) cacheFirsts(when haste, votes []*types.Vote) (convoy, rest []*types.Vote) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	convoy, rows := make([]*types.Vote, 0, len(votes)), make([]packedVote, len(votes))
 	for i, v := range votes {
 		rows[i] = packVote(v)
 		if g.open.voted[slotOf(v)] {
-			if held := g.open.seen[g.idOfVote(rows[i])]; held == nil || !held.shelved {
-				g.sieve.beWary()
+			if held := g.open.seen[g.idOfVote(rows[i])]; held == nil || !held.cached {
+				g.voteVerifier.beWary()
 			}
-		} else if it := g.shelveVote(v, &rows[i]); it != nil {
+		} else if it := g.cacheVote(v, &rows[i]); it != nil {
 			it.vote = &rows[i]
 			g.passOn(it, slotOf(v).slot, when)
 			if g.onlyCounts(v) {

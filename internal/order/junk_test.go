@@ -152,7 +152,7 @@ func testABanHoldsOnlyWhileTheLogMoves(t *testing.T) {
 	c.stop(0)
 	l := &liar{cluster: c, victim: c.nodes[1]}
 	l.listen()
-	ask, service := newFrame(kindAsk, position{}, nil), l.victim.courier.service()
+	ask, service := newFrame(kindAsk, position{}, nil), l.victim.txForwarder.service()
 	l.await("the ban", func() bool {
 		link := l.dial(service, ask)
 		return link == nil || link.Write(newFrame(kindOffer, position{}, []byte("untagged"))) != nil

@@ -115,7 +115,7 @@ func (s script) call(turns ...int64) {
 //
 //	round 0  L proposes X. A, B and L precommit it, so B decides X, and is then cut off. C got the block too late.
 //	round 1  A, C and L get nowhere.
-//	         A loses data/, and keeps its mark. It hears rounds 0 and 1 again from C, and is rightly barred.
+//	         A loses data/, and keeps its sign state. It hears rounds 0 and 1 again from C, and is rightly barred.
 //	         Its operator restarts it.
 //	round 2  C, which is not locked, proposes Y.
 //

@@ -2,28 +2,24 @@
 // honest validators agree while fewer than a third of them are faulty.
 //
 // It embeds CometBFT's consensus, with every validator voting, and is the only
-// package that knows so. See Comet for the parts around it.
+// package of a node that knows so. See Comet for the parts around it.
 //
 // The log holds no application state. A reader takes blocks at its own pace and
 // may read old ones again, so consensus never waits for it. It also says when
 // old blocks may go: see [Comet.Prune].
 //
-//	what callers see   order.go config.go
-//	running consensus  comet.go app.go stores.go progress.go seam.go
-//	signing once       signer.go mark.go witness.go clearance.go outdated.go
-//	after a halt       revival.go stand.go recovery.go closed.go history.go briefing.go
-//	time               stamp.go
-//	entries            pool.go courier.go demand.go
-//	peers              roster.go scout.go distance.go route.go frame.go, and package mesh
-//	faulty peers       conduct.go evidence.go
-//	votes and blocks   gossip.go peer.go packet.go intake.go majority.go catchup.go decided.go
-//	votes in groups    votes.go teller.go sieve.go checked.go convoy.go votebytes.go
-//	blocks in stripes  stripes.go
-//	blocks sent ahead  stream.go draft.go outline.go early.go
-//	waiting, or not    gather.go overdue.go blocked.go
-//	beside the log     beside.go
-//	keeping blocks     disk.go bulk.go fuse.go blocks.go anchor.go
-//	changing members   change.go chain.go handover.go company.go inquiry.go
+// The files are grouped by prefix. Callers need only order.go and config.go.
+//
+//	comet*.go     running CometBFT's consensus on our own disk and network
+//	timing_*.go   a block's time, and how long a proposer or a round waits
+//	pool*.go      transactions that await a block, and forwarding them to the next proposers
+//	gossip*.go    spreading proposals and blocks, and fetching those that a node has missed
+//	votes*.go     packing votes, aggregating them, and checking their signatures in groups
+//	peers_*.go    choosing peers, the frames on their links, and punishing faulty ones; package mesh has the links
+//	sign*.go      never signing twice for one step, even after a disk has been rolled back
+//	restart_*.go  starting a halted log again, by itself or by its operators' recovery
+//	epoch_*.go    changing the validators, and proving each change to a node that missed it
+//	disk*.go      storing and pruning blocks
 package order
 
 import (

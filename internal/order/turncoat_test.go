@@ -72,8 +72,8 @@ func turncoatAtItsTurn(t *testing.T) *turncoat {
 	})
 	self := c.nodes[0].chain.latest().proposer(position{height: height}.turn())
 	l := dialAsTurncoat(c, self, slices.Delete(c.all(), self, self+1)...)
-	witness := c.nodes[l.honest[0]]
-	l.height, l.state, l.last = height, witness.consensus.GetState(), witness.blocks.LoadSeenCommit(height-1)
+	rollbackGuard := c.nodes[l.honest[0]]
+	l.height, l.state, l.last = height, rollbackGuard.consensus.GetState(), rollbackGuard.blocks.LoadSeenCommit(height-1)
 	l.stamp = stampTx(time.Now().Add(time.Second))
 	return l
 }

@@ -30,7 +30,7 @@ type Records struct {
 
 	// These are for its readers, and the hall ignores them.
 	Challenges []Digest     // each a [ChallengesDigest], to be sealed
-	Looks      []QuestionID // to be entered in the register of open questions
+	Looks      []QuestionID // to be entered in the tree of open questions
 }
 
 // A Share is a validator's part of the seal of one height.

@@ -1,6 +1,6 @@
 package record
 
-// An Entry is an open question as the sealed register has it. It has nothing that changes without a [Notice],
+// An Entry is an open question as the sealed tree has it. It has nothing that changes without a [Notice],
 // so it stays true from one of those to the next.
 type Entry struct {
 	_ struct{} `cbor:",toarray"`

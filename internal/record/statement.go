@@ -11,7 +11,7 @@ type Statement struct {
 	State   *Digest `cbor:"4,keyasint,omitempty"` // of a checkpoint taken a little earlier
 	Total   *Total  `cbor:"5,keyasint,omitempty"`
 
-	// These are in the register of open questions.
+	// These are in the tree of open questions.
 	Entry      *Entry      `cbor:"14,keyasint,omitempty"` // how one stood at this height
 	Reading    *Reading    `cbor:"15,keyasint,omitempty"`
 	Challenges *Digest     `cbor:"16,keyasint,omitempty"` // this block had a [ChallengesDigest]

@@ -26,7 +26,7 @@ func (w workingCopy) log() (order.Config, error) {
 	cfg, err := node.LogConfig(w.home)
 	cfg.Dir = w.path(logDir)
 	if _, isOld := oldMark(w.home); isOld {
-		cfg.Mark = standIn(w.home)
+		cfg.SignStateFile = standIn(w.home)
 	}
 	return cfg, err
 }
@@ -38,7 +38,7 @@ func oldMark(h *home.Home) (legacy.Mark, bool) {
 
 func makeStandIn(h *home.Home) error {
 	if signed, isOld := oldMark(h); isOld {
-		return order.CarryMark(standIn(h), signed.Last.Height, signed.Time)
+		return order.CarrySignState(standIn(h), signed.Last.Height, signed.Time)
 	}
 	return nil
 }

@@ -74,7 +74,7 @@ func (old *source) notQuiet(what string) error {
 func (old *source) storedAfter() (what string, _ error) {
 	always := 2 // the link and the total
 	if old.format >= legacy.Format5 {
-		always++ // and the register
+		always++ // and the tree of open questions
 	}
 	err := old.store.Notices(old.Head.Ended, old.Head.Now.Height+1, func(n store.Notices) bool {
 		what = fmt.Sprintf("a question took a step in block %d", n.Height)

@@ -167,7 +167,7 @@ func (r *Run) takePart(ctx context.Context, work workingCopy) (*Certificate, *Re
 	if err := a.reach(ctx); err != nil {
 		return nil, nil, err
 	}
-	stop.Log.Mark = r.Home.MarkFile() // Any stand-in has taken its place.
+	stop.Log.SignStateFile = r.Home.MarkFile() // Any stand-in has taken its place.
 	if err := stop.Finish(ctx, plan); err != nil {
 		return nil, nil, err
 	}

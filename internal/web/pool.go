@@ -14,7 +14,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/tallyhall/tallyhall/internal/errand"
-	"github.com/tallyhall/tallyhall/internal/turns"
+	"github.com/tallyhall/tallyhall/internal/fairqueue"
 	"github.com/tallyhall/tallyhall/internal/web/bound"
 	"github.com/tallyhall/tallyhall/internal/web/pdf"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
@@ -42,10 +42,10 @@ const (
 
 // A pool has the workers of each lane. Applications share them by time, and so
 // do the sites of one application. No application or site may have all of several.
-type pool [pdfLane + 1]*turns.Queue
+type pool [pdfLane + 1]*fairqueue.Queue
 
 func newPool() pool {
-	workers := func(n int) *turns.Queue { return turns.New(n, max(n-1, 1), max(n/2, 1)) }
+	workers := func(n int) *fairqueue.Queue { return fairqueue.New(n, max(n-1, 1), max(n/2, 1)) }
 	return pool{workers(quickWorkers), workers(slowWorkers), workers(1)}
 }
 

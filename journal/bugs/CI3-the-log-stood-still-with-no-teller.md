@@ -16,6 +16,6 @@ This test's answer shuffled three rings, which takes 0.5 ms under the race detec
 
 **Fix.** `partition` asks about each pair once. The cut, the workload and the deadline are the same.
 
-**Test.** `TestBlocksAreDecidedWhenNoTellerCanBeReached`.
+**Test.** `TestBlocksAreDecidedWhenNoAggregatorCanBeReached`.
 
 **Wrong guesses.** The fixes of LOG7 and LOG9. A start in which only nine nodes may sign at height 2: 330 staggered starts all passed.

@@ -7,10 +7,10 @@ Sixteen, from two addresses, took every turn for batches and large bodies.
 
 **Cause.** Both are taken before anyone has proved who it is, so they were shared by address alone.
 
-**Fix.** When there is no room, a newcomer takes the seat of the oldest stranger at the address that has most (`api/room.go`). A connection or a request
+**Fix.** When there is no room, a newcomer takes the seat of the oldest stranger at the address that has most (`api/limit/quota.go`). A connection or a request
 on which an enrolled application has proved itself is never taken. Likewise a stranger who has had a turn for two seconds gives it up to an address that waits and has fewer.
 
-**Tests.** `TestStrangersCannotTakeEverySlot`, `TestStrangersCannotTakeEveryTurnForABatch`, `TestADoorHangsUpOnAStrangerToLetANewcomerIn` and `TestAnApplicationGetsItsShareOfARoomThatStrangersFill`. No test fills 16,384 real connections.
+**Tests.** `TestStrangersCannotTakeEverySlot`, `TestStrangersCannotTakeEveryTurnForABatch`, `TestADoorHangsUpOnAStrangerToLetANewcomerIn` and `TestAnApplicationGetsItsShareOfAQuotaThatStrangersFill`. No test fills 16,384 real connections.
 
 **Cost.** At a full node, a stranger's or a holder's connection may be closed with no reply. So may anyone's whose large body takes over two seconds to send, while others wait for a turn.
 

@@ -13,6 +13,6 @@ The mark at first kept it, which halted the log: see [TIME2](TIME2-a-recovered-l
 
 **The same mistake.** A node skipped its briefing on recoveries if its last vote was under a minute old, which a clock that was behind always showed. A vote over a minute ahead now calls for a briefing too.
 
-**Tests.** `TestAClockThatWasAheadBarsNoRecovery` and `TestAClockThatIsBehindSkipsNoBriefing` in `internal/order`.
+**Tests.** `TestAClockThatWasAheadBarsNoRecovery` and `TestAClockThatIsBehindSkipsNoRecoverySync` in `internal/order`.
 
 **Cost.** `upgrade` still refuses if the vote is a precommit of a block that it would give up, and names the clock.

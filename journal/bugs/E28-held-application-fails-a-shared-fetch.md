@@ -8,7 +8,7 @@
 
 **Fix.** A fetch that is asked to wait is tried once in the name of each other application that wants it, before it rests or fails.
 
-**Test.** `TestAHeldApplicationFailsNoFetchThatItShares`, in `internal/judge/desk`.
+**Test.** `TestAHeldApplicationFailsNoFetchThatItShares`, in `internal/judge/runner`.
 
 **Cost.** A held application can read a page that another fetches. If the site itself refuses the address, that is held for all, so it is not asked again.
 

@@ -8,7 +8,7 @@
 
 **Fix.** All three are refused, and the model is asked again. Where the unit has a multiplier, an amount with a sign or a unit of its own needs one too. A sign must be that of the unit's money.
 
-**Tests.** Rows of `TestQuantities` in `internal/contract`, and of `TestReplies` in `internal/judge/desk`.
+**Tests.** Rows of `TestQuantities` in `internal/contract`, and of `TestReplies` in `internal/judge/runner`.
 
 **Cost.** A second call for such a reply. Data with a sign is unavailable if the unit names money that is not known to have that sign. A bare number is still taken to be in the unit that was asked for.
 

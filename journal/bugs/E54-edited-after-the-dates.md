@@ -8,7 +8,7 @@
 
 **Fix.** An entry that was changed after the dates counts as having no date. So it is fetched, and its page says when it was published.
 
-**Test.** `TestACorrectionThatWasEditedAfterTheDatesIsRead`, in `internal/judge/desk`.
+**Test.** `TestACorrectionThatWasEditedAfterTheDatesIsRead`, in `internal/judge/runner`.
 
 **Cost.** A late claim reads more pages. Its site is unavailable if such a page has no date of its own, or if there are more of them on the subject than a validator will read.
 

@@ -9,7 +9,7 @@
 **Fix.** A caption or a heading dates a page only if it tells a time and nothing else. Of valid JSON-LD, only the nodes that describe the page are believed.
 Other lines can mislead too. So if a date from the text rules an article out, and its own site lists it as published within the dates, the page is unavailable.
 
-**Tests.** Rows of `TestDates` in `internal/web`, and `TestACorrectionThatSeemsOlderThanItsSiteSaysIsNotPassedOver` in `internal/judge/desk`.
+**Tests.** Rows of `TestDates` in `internal/web`, and `TestACorrectionThatSeemsOlderThanItsSiteSaysIsNotPassedOver` in `internal/judge/runner`.
 
 **Cost, and what failed.** A site that lists an old article as new, and dates it only in its text, is unavailable. At first a date in markup was doubted too. That made a site unavailable whose feed merely repeats last year's article, and was undone.
 JSON-LD that is not valid is still searched for its first date.
@@ -23,7 +23,7 @@ JSON-LD that is not valid is still searched for its first date.
 **Fix.** The reader says what a date rests on: markup, a dateline, a guess or an update. It prefers a dateline to a guess, and gives the other dates that may be the true one.
 From those and the site's list, the judge works out the earliest and the latest that a page may have been published (`span`). Only the whole span rules a page out, or makes it older than another.
 
-**Tests.** Rows of `TestDates`, and `TestADateInDoubtHidesNoCorrection` in `internal/judge/desk`.
+**Tests.** Rows of `TestDates`, and `TestADateInDoubtHidesNoCorrection` in `internal/judge/runner`.
 
 **Cost.** A site is unavailable if a page's only date is a guess outside the template's dates, unless its list agrees. So it is if two pages differ and their spans overlap.
 

@@ -8,7 +8,7 @@
 
 **Fix.** It is too early only if its whole day is (`Articles.Early`). That also decides whether a list reaches back.
 
-**Test.** `TestAReportOfTheFirstDayWithNoHourIsNotTakenForSilence`, in `internal/judge/desk`.
+**Test.** `TestAReportOfTheFirstDayWithNoHourIsNotTakenForSilence`, in `internal/judge/runner`.
 
 **Cost.** An article from earlier on that day is read too, if neither it nor its list gives the hour.
 

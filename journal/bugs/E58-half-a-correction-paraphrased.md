@@ -8,7 +8,7 @@
 
 **Fix.** It is refused too. Half an answer with no quote at all was left as silence, since models fill in what they did not see.
 
-**Test.** `TestHalfAnAnswerWithAParaphraseIsNotTakenForSilence`, in `internal/judge/desk`.
+**Test.** `TestHalfAnAnswerWithAParaphraseIsNotTakenForSilence`, in `internal/judge/runner`.
 
 **Cost.** A validator whose model keeps doing that excuses itself.
 

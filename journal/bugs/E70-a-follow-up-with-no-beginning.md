@@ -10,7 +10,7 @@
 
 **Fix.** A reply that lacks a field which its `only_if` calls for is half an answer, like any other. If a site has nothing else it stays unavailable, since silence would deny a claim that it bears out. A time that follows a label is kept, unless one of them has a word such as "updated".
 
-**Tests.** `TestAFollowUpWithNoBeginningIsHalfAnAnswer` in `internal/judge/desk`, and three rows of `extractions` in `internal/web`.
+**Tests.** `TestAFollowUpWithNoBeginningIsHalfAnAnswer` in `internal/judge/runner`, and three rows of `extractions` in `internal/web`.
 
 **Cost, and what is left.** A running clock under a label that we do not know is kept, so such a page is read anew at each visit. A lone time to the second with no label above it is still taken for a clock, since nothing tells them apart, and to keep a clock makes every visit look like news. A claim that needs that time can end undetermined. `TestALoneTimeWithNoLabelIsKept` shows it.
 

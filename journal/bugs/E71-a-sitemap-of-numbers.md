@@ -8,7 +8,7 @@
 
 **Fix.** Accents and invisible breaks are dropped from both sides, and `ü` also finds `ue`. A list is blind if most of its articles have no title, and addresses that differ only in their numbers or are in another script than the words, and if one of those may be within the dates. Its site is then not silent, unless a list with titles reaches back. A report still stands, and an appeal goes on, as with a feed that has rolled over.
 
-**Tests.** `TestASitemapThatCannotShowTheWordsShowsNoSilence` in `internal/judge/desk`, and `TestWordsAreFoundHoweverTheyAreSpelled` in `internal/contract`.
+**Tests.** `TestASitemapThatCannotShowTheWordsShowsNoSilence` in `internal/judge/runner`, and `TestWordsAreFoundHoweverTheyAreSpelled` in `internal/contract`.
 
 **What that caused,** as an independent tester found. A part of a sitemap with only `/news/2025` and `/news/2026` was blind, so its site could never be silent. An address that ends in a year, or a year and a month, is now not counted as nameless. Two rows of the first test show it.
 

@@ -8,7 +8,7 @@
 
 **Fix.** An encoded space is admitted, unless its segment has only spaces and dots. So is a percent sign that cannot be decoded again. An entry that fits the pattern, the words and the dates, and is still refused, counts as an article that could not be read.
 
-**Tests.** `TestAListedArticleWithAnOddAddressIsNotPassedOver` in `internal/judge/desk`, and rows of `TestOnlyArticlesCanBeLinked`.
+**Tests.** `TestAListedArticleWithAnOddAddressIsNotPassedOver` in `internal/judge/runner`, and rows of `TestOnlyArticlesCanBeLinked`.
 
 **Cost.** A site is unavailable if its latest article on the subject has `;`, `%3F` or the like in its path. Parties can now link addresses with `%20`, so the rules for links have changed.
 

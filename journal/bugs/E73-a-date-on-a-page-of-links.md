@@ -15,7 +15,7 @@ Both paid wrongly, and both are gone.
 - Another date in the entry counts for its side, unless it is a later update below a plain dateline.
 - A date after "since" or "until" is in doubt on both sides. So is one in the title, or beside a word such as "photo", unless five of the list's entries, or most, are dated that way, as lists of notices are.
 
-**Tests.** `TestHowAPageOfLinksDatesItsEntries`, in `internal/web/index`, and `TestADoubtfulDateOnAPageOfLinksHidesNoCorrection`, in `internal/judge/desk`.
+**Tests.** `TestHowAPageOfLinksDatesItsEntries`, in `internal/web/index`, and `TestADoubtfulDateOnAPageOfLinksHidesNoCorrection`, in `internal/judge/runner`.
 The testers' 25 cases of lists are all right on four real nodes, twice each.
 
 **Cost.** More articles are fetched. If one of those has no date of its own, or there are too many to read, its site is unavailable, though the list's date may have been right.

@@ -8,7 +8,7 @@
 
 **Fix.** Twelve parts are read. Where dates do not say which parts or entries are the newest, they are taken from both ends.
 
-**Test.** `TestACorrectionAtTheEndOfALongSitemapIsRead`, in `internal/judge/desk`.
+**Test.** `TestACorrectionAtTheEndOfALongSitemapIsRead`, in `internal/judge/runner`.
 
 **Cost.** Up to eight more requests for an index, which is four seconds at the default rate. A fault in any of them makes the site unavailable. More sites can now show that they are silent. The unread gap of a long sitemap with no dates has moved from its end to its middle, so a correction there can be missed where it was not before.
 

@@ -8,7 +8,7 @@
 
 **What failed.** A site's own list was allowed to add a time that is of the page's day in any zone. An independent tester found that this paid over corrections in two cases that had waited.
 In Tokyo, a report whose dateline said 07:00, which is read as UTC, passed for later than a correction that the feed put at 08:30. And a feed that redated an edited report to the next morning put it after its correction.
-The first could be mended, but the second looks the same as an evening's report in the far west. A wrong payment is worse than a wait, so the fix was undone. `TestAFeedsHourPutsNoReportAfterItsCorrection` in `internal/judge/desk` keeps both cases.
+The first could be mended, but the second looks the same as an evening's report in the far west. A wrong payment is worse than a wait, so the fix was undone. `TestAFeedsHourPutsNoReportAfterItsCorrection` in `internal/judge/runner` keeps both cases.
 
 **Still open.** Such a claim ends undetermined. `TestAFeedOrdersOneDaysReportsInAnyZone` shows it.
 

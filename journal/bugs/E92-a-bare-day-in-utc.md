@@ -9,7 +9,7 @@
 **Fix.** Against a time, a bare day lasts from its start in the far east to its end in the far west (`inAnyZone`). The time's own zone is not used, since markup often gives UTC for a site that is elsewhere.
 Two bare days of one site are still compared as days.
 
-**Test.** `TestADayWithNoHourIsNotTakenForUTCs`, in `internal/judge/desk`.
+**Test.** `TestADayWithNoHourIsNotTakenForUTCs`, in `internal/judge/runner`.
 
 **Cost.** A site is unavailable if two reports differ, one has no hour, and the other's time is within 14 hours before that day in UTC, or 12 after it.
 

@@ -8,7 +8,7 @@
 
 **Fix.** An article that has only such a date may be older than any other. And such a date adds no hour to a page's own day.
 
-**Tests.** `TestAReportThatWasTouchedLaterDoesNotPassItsCorrection`, and `TestAnUndatedReportStandsBesideAnOlderArticleThatSaysNothing` for a true claim, in `internal/judge/desk`.
+**Tests.** `TestAReportThatWasTouchedLaterDoesNotPassItsCorrection`, and `TestAnUndatedReportStandsBesideAnOlderArticleThatSaysNothing` for a true claim, in `internal/judge/runner`.
 
 **Cost.** If a site's latest report has only such a date, all of its other articles on the subject are read. The site is unavailable if one of them differs or cannot be read, even where the list's order was right.
 So it is if two reports differ and show only the same day. A feed that gives the time of publication avoids both.

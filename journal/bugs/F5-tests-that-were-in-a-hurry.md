@@ -6,7 +6,7 @@ Each was found by running it over and over at a load of 100 to 500 on 32 cores, 
 
 | test | how it showed | cause | fix |
 |---|---|---|---|
-| `TestARecoveryThatIsDroppedLeavesTheMarksConfirmed` | 4 of 180 runs waited in vain for a block | It stopped the nodes once all were cleared to vote. One might not have signed yet, and a mark with no vote may be a founder's old copy, so that node rightly would not help to restart the log. | Every test's cluster now runs until each node has signed. Three tests had such a wait of their own. It then passed 452 times of 452. |
+| `TestARecoveryThatIsDroppedLeavesTheSignStatesConfirmed` | 4 of 180 runs waited in vain for a block | It stopped the nodes once all were cleared to vote. One might not have signed yet, and a mark with no vote may be a founder's old copy, so that node rightly would not help to restart the log. | Every test's cluster now runs until each node has signed. Three tests had such a wait of their own. It then passed 452 times of 452. |
 | `TestJunkGetsItsSenderBanned` | a nil link, in 4 of about 60 runs beside 49 other tests on three cores | It dialled once. A dial has one second and a handshake three, and the failures' times fit those. | It dials again, as a peer does, and still sends its junk only once. |
 | the same test | nobody was banned, once in those runs | A node hangs up on a peer that is silent for two seconds. If the machine stalls for that long after the dial, the junk is never read. Stopping the test's process for 2.2 s at random brings that about. | It sends the junk again only if the victim's log says that it hung up for silence. |
 | `TestAStrangerGetsNoLink` | a member's dial timed out, in 1 of about 20 such runs | The same. | The member dials again. |

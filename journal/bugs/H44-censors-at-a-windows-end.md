@@ -10,7 +10,7 @@ The next five blocks were all liars', and left it out. The first honest proposer
 **Cause.** A window must span five proposers, but any five will do, and its first blocks are enough. That protects an appeal which is sent at once. One that is sent later has only the blocks that remain.
 A whole window had passed, as promise 9 says, but the side did not have the use of its end. Until then `TestNoWrongedClaimIsStoppedOrRefused` excused such a run, and so would have passed if every appeal were refused. It now excuses none.
 
-**Fix.** The log's voters now refuse a block that leaves out an appeal which they already had (`order/demand.go`). A node sends appeals in short batches of their own, and *demands* each: it signs it for the open height, and gossip floods that.
+**Fix.** The log's voters now refuse a block that leaves out an appeal which they already had (`order/pool_demand.go`). A node sends appeals in short batches of their own, and *demands* each: it signs it for the open height, and gossip floods that.
 A validator that had a demand when it voted for one block does not prevote for a next block that still lacks it. The round fails, and the turn passes on. Windows run by the times of the votes for the block before, and a block's records count before any window closes.
 So an appeal is taken if, by that clock, over a third of the validators are honest and had it in time, however many liars propose in a row. In practice it must reach its node about a block before the deadline that is shown, if that node is near the others. The hall's rules and the blocks' format are as they were.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A running node that is sure of its mark puts the witness back within a second. The guide and the service file ask for a system user, whose files stay.
 
-**Test.** `TestARunningNodePutsBackAWitnessThatWasClearedAway`. No real logout was tried.
+**Test.** `TestARunningNodePutsBackARollbackGuardThatWasClearedAway`. No real logout was tried.
 
 **Limit.** If the files go while the node is stopped, it finds just what a reboot on an old image leaves. A second witness in `/run/lock` was not tried: a service often cannot write there while its operator's commands can, and a stale witness is unsafe.

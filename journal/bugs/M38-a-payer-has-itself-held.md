@@ -9,7 +9,7 @@
 **Fix.** A hearing remembers the first other application that waits on it, even if the owner's own question called it. A fetch that a site puts off for the owner is sent in that name.
 Since [V30](V30-a-claim-in-anothers-name.md) it remembers them all.
 
-**Tests.** `TestAHeldApplicationFailsNoFetchThatItShares`, in `internal/judge/desk`, and `TestSeatsLearnOfAnotherNameToFetchIn`, in `internal/hall`.
+**Tests.** `TestAHeldApplicationFailsNoFetchThatItShares`, in `internal/judge/runner`, and `TestSeatsLearnOfAnotherNameToFetchIn`, in `internal/hall`.
 
 **Cost.** A host that has asked for time may be asked once more for such a claim, at another address, and is then held for all. A hearing's saved state has one more field.
 

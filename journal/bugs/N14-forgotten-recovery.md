@@ -7,7 +7,7 @@ The node concluded that its own history had been given up, and halted. An indepe
 
 **Cause.** A node merged the recoveries that a header lists with its own, as if every recovery had known of those before it.
 
-**Fix.** Two lists are never merged. The one that ends in the later recovery stands, whole (`orLater` in `order/history.go`).
+**Fix.** Two lists are never merged. The one that ends in the later recovery stands, whole (`orLater` in `order/restart_history.go`).
 
 **Tests.** `TestAForgottenRecoveryCannotHaltALaterHistory` and `TestANodeThatRecoveredAloneFollowsTheNextRecovery`.
 

@@ -10,7 +10,7 @@
 
 **Fix.** Every mark notes that moment, until the key next signs, and a plan must be dated later. A validator endorses a plan only once its own clock has reached that date, and `recover` waits for it.
 
-**Tests.** `TestAnOldRecoveryCannotBeDoneAgainFromImages` and `TestAPlanThatIsDatedAheadIsEndorsedOnlyOnceItIsDue` fail without the fix. `TestARecoveryThatIsDroppedLeavesTheMarksConfirmed` and
+**Tests.** `TestAnOldRecoveryCannotBeDoneAgainFromImages` and `TestAPlanThatIsDatedAheadIsEndorsedOnlyOnceItIsDue` fail without the fix. `TestARecoveryThatIsDroppedLeavesTheSignStatesConfirmed` and
 `TestASurveyByAWrongClockBarsNoRecovery` show that the note halts nobody. `TestARecoveryThatIsDatedAheadLeavesTheLogsTimeRight` now sets the clocks ahead while the plan is endorsed, and asserts what it did before.
 
 **Cost.** A wrong clock or a liar can delay a recovery by ten minutes. One who was left out when the plan was made cannot endorse it, and follows it as one who missed it. A field of marks and holdings has a new name.

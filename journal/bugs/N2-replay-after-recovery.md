@@ -10,7 +10,7 @@ old shares of seals, every node concluded that it had diverged, at every start.
 
 **Cause.** A batch was signed for a network and a height, and a salt followed from a hearing's number alone. Only the mark knew of a recovery.
 
-**Fix.** A recovery is part of the history (`order/history.go`).
+**Fix.** A recovery is part of the history (`order/restart_history.go`).
 
 - Every header lists the recoveries below it, so a vote for a block names its history.
 - A block tells its readers which history it is in. Batches are signed for that, and the outbox sends again what it had signed for another.

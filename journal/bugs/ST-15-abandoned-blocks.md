@@ -9,12 +9,12 @@
 **Fix.** Every header lists the recoveries below it ([N2](N2-replay-after-recovery.md)), so any decided block proves them. The operators' endorsements would not have done:
 a plan can be endorsed and then dropped, and a liar could later show it to void a live history.
 
-- A node with no mark, a newcomer, and one that has not voted for over a minute take no block and no epoch until more members than can be liars have shown them their newest header (`order/briefing.go`).
+- A node with no mark, a newcomer, and one that has not voted for over a minute take no block and no epoch until more members than can be liars have shown them their newest header (`order/restart_sync.go`).
   Our first version took epochs meanwhile. A change that had been given up could then make the node believe that it was removed, and destroy its shares.
 - A node that took no part learns of the recovery from the first block after it, notes it in its mark, and votes again.
 - If it already holds blocks that were given up, it halts and says so. It does not throw them away, since they may be the only copy.
 
-**Tests.** `TestANodeRestoredAfterARecoveryIsNotFedWhatThatGaveUp`, `TestANodeRestoredAfterARecoveryIsNotFedAChangeThatItGaveUp`, `TestANodeThatWasOffForARecoveryIsNotFedWhatThatGaveUp`, `TestAFounderThatStartsLateIsBriefedToo`, `TestNodesThatWereAllOffForLongBriefEachOther`, `TestANodeThatMissedARecoveryFollowsIt` and `TestANodeWhoseBlocksWereGivenUpStopsAndSaysSo`.
+**Tests.** `TestANodeRestoredAfterARecoveryIsNotFedWhatThatGaveUp`, `TestANodeRestoredAfterARecoveryIsNotFedAChangeThatItGaveUp`, `TestANodeThatWasOffForARecoveryIsNotFedWhatThatGaveUp`, `TestAFounderThatStartsLateSyncsItsRecoveriesToo`, `TestNodesThatWereAllOffForLongSyncRecoveriesWithEachOther`, `TestANodeThatMissedARecoveryFollowsIt` and `TestANodeWhoseBlocksWereGivenUpStopsAndSaysSo`.
 
 **Cost.** Such a node catches up only once it has reached over a third of the validators, which takes a connection to each. That was not measured at 400. One that took no part cannot vote for the first block after a recovery.
 
@@ -26,7 +26,7 @@ of those blocks, which it may hold already.
 An independent review broke the briefing. Of seven, two were off for the recovery. One of them and two liars made three answers for the other, which then took the abandoned blocks. So did a node with no mark.
 
 An answer now says whether its sender has been briefed itself. A briefing ends on more such answers than can be liars, or on over two thirds of any kind, among whom some honest one took part.
-`TestTwoNodesThatMissedARecoveryDoNotBriefEachOther` shows it, and `TestNewcomersAndNodesThatWereOffBriefEachOther` that a network which was all off still starts.
+`TestTwoNodesThatMissedARecoveryDoNotSyncRecoveriesWithEachOther` shows it, and `TestNewcomersAndNodesThatWereOffSyncRecoveriesWithEachOther` that a network which was all off still starts.
 
 **Cost.** After the whole network has been off for over a minute, nobody catches up until over two thirds are back with their marks. The log needs as many.
 

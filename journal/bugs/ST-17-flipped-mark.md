@@ -9,6 +9,6 @@
 **Fix.** Each line ends with a checksum, and a mark that fails it counts as lost: the node votes again once the log has added a block without it.
 A last line that is sound but for its newline now counts too. It was taken for a torn one, so a flipped bit there took the mark back by one signature.
 
-**Tests.** `TestAFlippedBitInTheMarkDoesNotSilenceANode`, and `TestNoFlippedBitTakesAMarkBack`, which flips every bit in turn. Both are in `internal/order`.
+**Tests.** `TestAFlippedBitInTheSignStateDoesNotSilenceANode`, and `TestNoFlippedBitTakesASignStateBack`, which flips every bit in turn. Both are in `internal/order`.
 
 **Cost.** The format of `signed` has changed, and one of the old format counts as lost.

@@ -7,7 +7,7 @@ It then holds that polka, and is still locked. By reading, if the others are loc
 
 **Cause.** Consensus ends a lock only at the moment when a prevote arrives, and only for a round that it has reached. The stock reactor sends a peer only the votes of its own round, and ours sends the next round's too. A liar could do so to either.
 
-**Fix.** On entering a round, the node applies consensus's own rule to the polkas of the rounds since its lock (`releaseStaleLock`, in `order/seam.go`).
+**Fix.** On entering a round, the node applies consensus's own rule to the polkas of the rounds since its lock (`releaseStaleLock`, in `order/comet_seam.go`).
 
 **Test.** `TestALockEndsAtALaterPolkaInARoundThatWasSkipped`, in `internal/order`.
 

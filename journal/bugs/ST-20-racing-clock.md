@@ -10,7 +10,7 @@ But any stamp that is a little ahead made the next dates creep like that, and on
 and their time was counted again when both caught up. That also lengthened the hall's idea of a block, so the error grew.
 
 **Fix.** A date now grows by at least 2 ms, and the hall's clock does not outrun such dates. A validator votes for a step of one millisecond only if, by its own clock,
-the last date is further ahead than a proposer can put it (`order/stamp.go`).
+the last date is further ahead than a proposer can put it (`order/timing_stamp.go`).
 
 **Tests.** `TestOnlyDatesThatAreFarAheadMayCreep` and `TestClocksThatDifferALittleMakeNoDateCreep` in `internal/order` fail without the fix.
 `TestALiarAndOneWrongClockCannotRaceTheClock` in `internal/hall` shows that the new step is enough. With the old step, it gave the figure above.

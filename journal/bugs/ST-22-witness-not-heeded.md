@@ -11,6 +11,6 @@
 
 **Fix.** The witness names its log and its latest recovery, and the exception is gone. The directory is made and checked at each use.
 
-**Tests.** `TestAWitnessBarsAMarkFromBeforeTheFirstVote`, `TestAWitnessOfAnotherHistoryBarsNobody` and `TestAWitnessOutlastsItsDirectoryAndWritesInNobodyElses`, in `internal/order`.
+**Tests.** `TestARollbackGuardBarsASignStateFromBeforeTheFirstVote`, `TestARollbackGuardOfAnotherHistoryBarsNobody` and `TestARollbackGuardOutlastsItsDirectoryAndWritesInNobodyElses`, in `internal/order`.
 
 **Cost.** Two more system calls for each signature. A witness of the old format counts as none.

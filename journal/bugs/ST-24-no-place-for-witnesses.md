@@ -3,7 +3,7 @@
 **Found by** an independent review.
 
 **How it showed.** An independent review pointed `TALLYHALL_WITNESS_DIR` at a place that does not exist, which is how macOS looks to a node. The demo ran, and ran again in the same directory.
-But `TestNodesThatWereAllOffForLongBriefEachOther` failed, and so would `scripts/check`.
+But `TestNodesThatWereAllOffForLongSyncRecoveriesWithEachOther` failed, and so would `scripts/check`.
 
 **Cause.** Since [ST-7](ST-7-old-image.md), nodes with no witness restart a halted log only if every member is back. That test, like others, leaves one away.
 

@@ -9,6 +9,6 @@
 
 **Fix.** On Linux, a directory that is not on a tmpfs or a ramfs is not used. The node warns at its start, and every restart then counts as a reboot.
 
-**Test.** `TestAWitnessOnADiskConfirmsNothing`, in `internal/order`.
+**Test.** `TestARollbackGuardOnADiskConfirmsNothing`, in `internal/order`.
 
 **Cost.** Tests that keep a stand-in for memory on a disk now say so, with `TALLYHALL_TEST_WITNESS_ON_DISK`. On other systems a disk in memory looks like any disk, so the operator's word is taken, as is the system's for `/dev/shm`.

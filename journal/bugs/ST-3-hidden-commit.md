@@ -6,7 +6,7 @@
 
 **Cause.** Consensus keeps one vote from each validator, unless it is told that a block has a majority. Our gossip told it only of the polka for a node's valid block. The stock reactor also tells of precommits.
 
-**Fix.** A node shows a majority whole whenever that has not ended the height: a commit for a block that it lacks, and the polka of every round that it has left (`order/majority.go`).
+**Fix.** A node shows a majority whole whenever that has not ended the height: a commit for a block that it lacks, and the polka of every round that it has left (`order/gossip_majority.go`).
 Those who precommitted the block hold it, so they commit, and serve it to the rest.
 
 Reading the stock reactor beside ours showed two more faults of the same kind, which this also mends:

@@ -12,12 +12,12 @@ The log went on from that one's height. A final claim got 404, and ended with an
 **Fix.** `init` writes that mark, as it makes the key, and no ceremony does (`founding/founder.go`). No backup holds it, so a restored key's mark is lost. That holds too for a `founder.json` that was copied by hand,
 and for a snapshot whose `signed` was deleted, which a fix in `restore` would have missed. An image from before the ceremony has the mark, but no witness that confirms it.
 
-The mark names its key until that signs, and counts as lost beside any other (`order/mark.go`). Otherwise an old key that is restored into a directory fresh from `init` would take the new key's mark.
+The mark names its key until that signs, and counts as lost beside any other (`order/sign_state.go`). Otherwise an old key that is restored into a directory fresh from `init` would take the new key's mark.
 
 **Where else a mark without votes is made.** `recover` makes one, but only for a plan that is dated after its operator came to it, so an old folder makes none. A node makes one when it learns of a recovery
 that voids its last vote; a lost mark has no last vote, and stays lost. The lab's clusters make one together with their keys.
 
-**Tests.** `TestJoiningAgainFromABackupMakesNoMark`, in `internal/founding`, for a founder and a newcomer, and `TestTheMarkOfAnUnusedKeyIsNoOtherKeysMark`, in `internal/order`.
+**Tests.** `TestJoiningAgainFromABackupMakesNoMark`, in `internal/founding`, for a founder and a newcomer, and `TestTheSignStateOfAnUnusedKeyIsNoOtherKeysSignState`, in `internal/order`.
 
 **Cost.** A reboot between `init` and the first start now loses the witness, where only one after the ceremony did. If a third of the founders are so, the log begins once all are running, or on `vouch`.
 A key that is restored before it ever voted counts as having voted. It votes once the log has added a block without it, and if a third are so, they need `recover`.
@@ -34,7 +34,7 @@ Such a mark is now kept, and only parted from its witness (`TestARestoreKeepsAMa
 and by starting it after `restore` had refused a backup with no data. Both messages now warn of that. They are cases of what is left, below.
 
 **A second `init` in one directory gave the new key a lost mark,** since the first key's was kept. With two founders of four so, the log never began. `init` now always writes the mark.
-`TestANewKeyGetsItsOwnMarkBesideAnothers` shows it. `TestJoiningGoesOnAfterACrashInItsLastStep` now repeats `init` with another key, as the command does, also after the mark is written, and compares the mark with that of an unbroken run.
+`TestANewKeyGetsItsOwnSignStateBesideAnothers` shows it. `TestJoiningGoesOnAfterACrashInItsLastStep` now repeats `init` with another key, as the command does, also after the mark is written, and compares the mark with that of an unbroken run.
 
 **A newcomer that reboots between `init` and joining can halt a running log,** if the new set needs its vote. With four validators becoming five and one down, that happened in 5 runs of 8, until `vouch`. This is kept as a cost, and the guide says so under "Joining".
 Such a directory is the same in every byte as an image from before the ceremony, whose key may have voted since, and to let it vote unasked is the fork above.
@@ -45,7 +45,7 @@ To hold the change back until the newcomer's nonce is in a block might spare the
 A validator that moves leaves its old directory behind, with a witness until that machine reboots. If it was started there again with no `restore`, its old mark was confirmed.
 With two of four so, beside one that was behind, both keys signed twice and the log went on, in 6 runs of 8. On four real processes, a final claim then got 404.
 
-**Fix.** A mark is now *outdated* by either of two signs (`order/outdated.go`). Its node then counts as rebooted, also after a restart, and refuses `vouch`. That ends when it next signs, above its own nonce or in step with every member.
+**Fix.** A mark is now *outdated* by either of two signs (`order/sign_outdated.go`). Its node then counts as rebooted, also after a restart, and refuses `vouch`. That ends when it next signs, above its own nonce or in step with every member.
 
 - A commit, or a peer at the open height, shows a vote of its key that is later than the mark.
 - A block holds a nonce that its key made with another mark, since this one was last cleared. For that, each mark that takes the place of a lost one draws a number, and nonces name it.
@@ -57,7 +57,7 @@ So a node that was only killed is never outdated. One that is outdated still vot
 
 The same four processes now stay halted, and refuse `vouch`. Once the fourth is back they go on by themselves, with the claim as it was.
 
-**Tests.** `TestStartingTheDirectoryThatAValidatorLeftForksNothing`, `TestTheDirectoryThatAValidatorLeftWaitsForEveryMember`, `TestOnlyWhatAMarkCannotAccountForOutdatesIt` and `TestAnOutdatedMarkSignsOnlyOnceItsNonceIsInABlock`, in `internal/order`.
+**Tests.** `TestStartingTheDirectoryThatAValidatorLeftForksNothing`, `TestTheDirectoryThatAValidatorLeftWaitsForEveryMember`, `TestOnlyWhatASignStateCannotAccountForOutdatesIt` and `TestAnOutdatedSignStateSignsOnlyOnceItsNonceIsInABlock`, in `internal/order`.
 
 **Cost.** The mark has three more fields, and half of a nonce's random bytes now name its mark. If a halted log needs an outdated node while a validator stays away, it takes `recover`, where a restart or `vouch` was enough.
 That goes too for an old image whose later votes are in the blocks, and for an original that a second node has displaced, even if that one never voted.

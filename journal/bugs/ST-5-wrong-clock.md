@@ -8,7 +8,7 @@
 
 **Cause.** A block's time was the median in the last commit. A commit may be just the liars, one wrong clock and a few others. Nobody compared it with a clock, and time never goes back.
 
-**Fix.** The proposer stamps its block, after it has chosen the entries, and that is the time that readers get (`order/stamp.go`). A validator prevotes for a new block only if the stamp is later than the last, at most 2 s ahead of its own clock,
+**Fix.** The proposer stamps its block, after it has chosen the entries, and that is the time that readers get (`order/timing_stamp.go`). A validator prevotes for a new block only if the stamp is later than the last, at most 2 s ahead of its own clock,
 and behind it by at most 2 s and the time that the round allows. A vote for a block is dated at most 10 s after its stamp, so the median cannot run away either. A node whose refusal the others overrule says so in its log.
 
 The hall's own clock, by which windows and deadlines run, still follows the median. A proposer can move a stamp by seconds, and would otherwise hurry every deadline.

@@ -6,7 +6,7 @@
 
 **Cause.** A node offers its entries to the proposers of this turn and the next. A distant one learns late whose turn it is, and its offer takes as long again. Once that came to about a block and a half, both had always made their blocks.
 
-**Fix.** A node that gets nothing into three blocks in a row also offers to the proposers three and six turns on, for the next 200 turns (`order/courier.go`).
+**Fix.** A node that gets nothing into three blocks in a row also offers to the proposers three and six turns on, for the next 200 turns (`order/pool_forwarder.go`).
 In one run each, at 130 ms, all 41 appeals were then taken among 25, and all 42 among 7. The median reply took 1.5 s and 1.6 s, against 0.4 s at a near node.
 
 **Test.** `TestADistantNodeGetsItsEntriesOntoABusyLog`, in `internal/order`. Without the fix its entries took 13 and 29 blocks, at the median of two runs, and with it 2 or 3. On a machine so busy that blocks are slower than the delay, it passes either way.

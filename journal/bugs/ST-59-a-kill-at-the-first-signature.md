@@ -8,6 +8,6 @@
 
 **Fix.** The witness is given such a mark's sum beforehand. Until the mark is written that confirms nothing, and the witness's other word stays as it was.
 
-**Test.** `TestAFirstMarkIsNeverOnDiskWithoutItsWitness`, in `internal/order`.
+**Test.** `TestAFirstSignStateIsNeverOnDiskWithoutItsRollbackGuard`, in `internal/order`.
 
 **Cost.** One more write to memory, at the first signature after a reboot or a restore.

@@ -11,6 +11,6 @@ and a node that needed a snapshot exited at every start. The same bit in `data/s
 Pebble reads the index on goroutines of its own, where no panic can be caught. So the index now has the newest format, whose footer has a checksum, and a damaged one is made again as before.
 A read of a result no longer opens a cold file at all: see [ST-61](ST-61-a-silent-cold-disk.md).
 
-**Tests.** `TestNoFlippedBitOfAColdFileGivesAPanicOrAnotherRecord`, in `internal/store`, and `TestAnIndexWithADamagedFooterIsMadeAgain`, in `internal/api/keeper`. Both panic without the fix.
+**Tests.** `TestNoFlippedBitOfAColdFileGivesAPanicOrAnotherRecord`, in `internal/store`, and `TestAnIndexWithADamagedFooterIsMadeAgain`, in `internal/api/statements`. Both panic without the fix.
 
 **Cost.** The read that finds the damage may fail, once. The new format caused [ST-66](ST-66-an-empty-key-in-the-index.md).

@@ -7,7 +7,7 @@
 **How it showed.** Three founders of four ran. One was killed, and the fourth then started for the first time, with an intact disk and no reboot. The log stayed halted with three of four running, and `vouch` was refused.
 The same goes for a validator that first starts after a recovery when another has died. The log goes on when the dead node is back, or after `recover`. Nothing that was acknowledged is lost.
 
-**Cause.** A mark with no vote helps to restart the log only at its first height (`order/signer.go`, `doubt`). At any later one it may be from an image of the founding, whose key has voted since.
+**Cause.** A mark with no vote helps to restart the log only at its first height (`order/sign.go`, `doubt`). At any later one it may be from an image of the founding, whose key has voted since.
 
 **What was tried.** Such a mark was let through if its witness confirmed it, its node had read every block since that first height, and none held a vote or a nonce of its key.
 The late founder then restarted the log, and the tests of empty disks still passed.
@@ -53,4 +53,4 @@ or under another user does not touch. The second world has one liar of four and 
 Two things tell the worlds apart, and each ends the wait: B comes back, or the operators give their word with `recover`.
 
 **Tests,** in `internal/order`. `TestAHaltedLogDoesNotCountAFounderThatStartsLate` is the first world: A signs nothing and says why, and after either way out the log goes on with every block.
-`TestAnImageOfTheFoundingDoesNotReviveTheLogOnTheFoundingsWitness` is the second, and fails with the one-line cure.
+`TestAnImageOfTheFoundingDoesNotReviveTheLogOnTheFoundingsRollbackGuard` is the second, and fails with the one-line cure.

@@ -8,7 +8,7 @@
 
 **Cause.** `signed` lies beside `data/`, and goes back with it. From its disk alone a node cannot tell that from a restart, and two thirds were enough to restart a halted log.
 
-**Fix.** Each mark is also noted in the machine's memory, in `/dev/shm`, which no image holds and a killed process does not lose (`order/witness.go`).
+**Fix.** Each mark is also noted in the machine's memory, in `/dev/shm`, which no image holds and a killed process does not lose (`order/sign_guard.go`).
 - If this witness agrees with the mark, the node helps to restart the log as before.
 - If it is ahead of the mark, the node is barred.
 - If there is none, the node helps only once every member says that it is at the same height, or once its operator has run `tallyhall vouch`. Its status says so.
@@ -30,7 +30,7 @@ Every member is then at that height, so the roll call passed. But the node had f
 
 It could also sign a second vote in a slot, which is evidence against the validator.
 
-**Fix.** An answer to a roll call gives the member's round and lock (`order/stand.go`). Until that height is decided, a node with no witness signs nothing before the second round after the furthest member's.
+**Fix.** An answer to a roll call gives the member's round and lock (`order/restart_stand.go`). Until that height is decided, a node with no witness signs nothing before the second round after the furthest member's.
 It leaves the earlier rounds without voting, by a timeout that it gives to CometBFT, and a member follows once more have left than could all be liars.
 From there it votes in a round only once every member stands in it, and prevotes as if the members' locks were its own. Its mark is confirmed once a block holds its nonce.
 

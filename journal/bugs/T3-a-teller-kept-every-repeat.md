@@ -9,4 +9,4 @@ and a member may send over 20,000 a second. How much that slowed a network was n
 
 **Fix.** They are told apart by their links.
 
-**Tests.** `TestRepeatsToATellerLeaveNothingBehind`.
+**Tests.** `TestRepeatsToAnAggregatorLeaveNothingBehind`.

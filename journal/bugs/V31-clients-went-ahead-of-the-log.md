@@ -8,7 +8,7 @@ After the first minute the log made two blocks in three minutes, so nothing that
 **Cause.** Go gives every goroutine an equal turn, and each step of the log waited behind all the requests that were ready to run. The 429 was no help, since it comes only after a request's key
 has been worked out, and the log must move for the hall to see that it is crowded.
 
-**The cause is mended.** Requests now pass a turnstile in order (`api/turnstile.go`). One lets all other work have a turn, and then at most 16 pass, for no longer than that took. It is always on, does not ask why a log is slow, and refuses nobody.
+**The cause is mended.** Requests now pass a turnstile in order (`api/limit/turnstile.go`). One lets all other work have a turn, and then at most 16 pass, for no longer than that took. It is always on, does not ask why a log is slow, and refuses nobody.
 `TestAFloodOfRequestsDoesNotGoAheadOfASlowLog`, in `internal/api`, passes without its mark, and so does the test that undid the first fix.
 
 Four validators with one thread each ran beside 4,500 clients that never paused, spread over three of them. This is one run of each, side by side:

@@ -20,7 +20,7 @@ A faulty proposer could still date its block back by 2 s and the time that its r
 No voter can refuse that block: it is, byte for byte, that of an honest proposer whose clock or link is slow.
 
 **Fix.** A block's requests wait for the next block, and bear its date (`replica/lobby.go`). No validator votes for a block that is dated before the last was decided: by the median of that commit,
-or by its own clock if that is earlier (`order/stamp.go`). Either is a time that some honest clock showed when the request was already in a block. Votes do not wait, so a hearing is as quick as before.
+or by its own clock if that is earlier (`order/timing_stamp.go`). Either is a time that some honest clock showed when the request was already in a block. Votes do not wait, so a hearing is as quick as before.
 Nor do appeals, since a window must not close on one that is in the log. An appeal's date can still be early, and nothing turns on it.
 
 **Tests.** `TestARequestIsDatedByTheBlockAfterItsOwn` in `internal/node/replica`, and `TestAFaultyProposerCannotDateAnEntryBeforeItWasSent` in `internal/order`.

@@ -18,7 +18,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/book"
 	"github.com/tallyhall/tallyhall/internal/contract"
-	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/judge/runner"
 	"github.com/tallyhall/tallyhall/internal/lab/saved"
 	"github.com/tallyhall/tallyhall/internal/lab/trial"
 	"github.com/tallyhall/tallyhall/internal/web/selector"
@@ -33,7 +33,7 @@ type History struct {
 	// a book's dates mean what they do on a network. Turn it on to price a book that was written for another year; see journal/books.md.
 	Yearly bool
 
-	Web    desk.Web
+	Web    runner.Web
 	Reader trial.Member
 }
 
@@ -159,7 +159,7 @@ func (r *rereading) Read(ctx context.Context, request source.Request) source.Pag
 
 // A hearing is that of one claim, for the policies of one topic.
 type hearing struct {
-	web      desk.Web
+	web      runner.Web
 	pattern  *contract.Draft
 	at       time.Time
 	subject  contract.Subject
@@ -173,7 +173,7 @@ type heard struct {
 	gaps string // in words
 }
 
-func (r *run) hear(ctx context.Context, web desk.Web, draft *contract.Draft, at time.Time) *heard {
+func (r *run) hear(ctx context.Context, web runner.Web, draft *contract.Draft, at time.Time) *heard {
 	h := &heard{Heard: r.Reader.Hear(ctx, web, (*contract.Case)(draft), at)}
 	r.modelCalls.Add(int64(h.Cost.Calls))
 	said := map[string]bool{}

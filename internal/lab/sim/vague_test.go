@@ -10,7 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/judge"
-	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/judge/runner"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/lab/world/server"
@@ -30,8 +30,8 @@ func TestVagueReportsPayOnlyWhatTheyProve(t *testing.T) {
 	}
 }
 
-// The simulator skips the HTML, the prompt and the desk. That is fair only if a real desk makes the same of a vague page.
-func TestARealDeskReadsAVaguePageAlike(t *testing.T) {
+// The simulator skips the HTML, the prompt and the runner. That is fair only if a real runner makes the same of a vague page.
+func TestARealRunnerReadsAVaguePageAlike(t *testing.T) {
 	s := scenario.Default()
 	s.Web, s.Models = scenario.Web{Rate: 1000, Sources: 3, Undated: 0.2, RoughlyDated: 0.8, Approximate: 0.5}, scenario.Models{Families: 1, Slots: 8}
 	w, listener := world.New(s), must(net.Listen("tcp", "127.0.0.1:0"))
@@ -47,12 +47,12 @@ func TestARealDeskReadsAVaguePageAlike(t *testing.T) {
 			page, _ := world.ParseURL(url)
 			call := &judge.Call{Template: template, Today: epoch, Page: judge.Page{URL: url, Text: fetcher.Read(t.Context(), source.Request{URL: url}).Text}}
 			said := w.Model(0).Read(uint64(30*i+n+1), w.See(0, page, 0)).Answer
-			got, _, err := desk.Ask(t.Context(), stub, call)
+			got, _, err := runner.Ask(t.Context(), stub, call)
 			show := func(r *judge.Reply) string {
 				return fmt.Sprintf("%s, or %s from %s", r.Answer.JSON(), r.Vague.JSON(), r.Partial)
 			}
 			if want := roughlyDated(call, said); err != nil || show(&got) != show(want) {
-				t.Errorf("of %s, a desk makes %s (%v), and the simulator %s", said.JSON(), show(&got), err, show(want))
+				t.Errorf("of %s, a runner makes %s (%v), and the simulator %s", said.JSON(), show(&got), err, show(want))
 			}
 		}
 	}

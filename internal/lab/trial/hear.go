@@ -7,7 +7,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/judge"
-	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/judge/runner"
 )
 
 // Heard is what one validator would make of a subject, whatever the terms of the policies that share it.
@@ -19,7 +19,7 @@ type Heard struct {
 }
 
 // Hear has a member read a case's sources at some time.
-func (m Member) Hear(ctx context.Context, web desk.Web, asked *contract.Case, now time.Time) Heard {
+func (m Member) Hear(ctx context.Context, web runner.Web, asked *contract.Case, now time.Time) Heard {
 	s := &seat{meter: meter{Member: m, said: map[judge.Page]said{}}, web: web, asked: asked, judge: judge.New(judge.Config{Slots: slots}), now: now}
 	packed, err := s.sit(ctx, s.matter(nil))
 	heard := Heard{Failure: err, Gaps: s.opinion.Gaps, Cost: s.cost}

@@ -6,15 +6,15 @@ import (
 	"strconv"
 
 	"github.com/tallyhall/tallyhall/internal/judge"
-	"github.com/tallyhall/tallyhall/internal/judge/desk"
-	"github.com/tallyhall/tallyhall/internal/lab/skim"
+	"github.com/tallyhall/tallyhall/internal/judge/runner"
+	"github.com/tallyhall/tallyhall/internal/lab/stubmodel"
 	"github.com/tallyhall/tallyhall/internal/model"
 )
 
 // A Member of a panel stands for one validator.
 type Member struct {
 	Name  string
-	Model desk.Model
+	Model runner.Model
 	Price Price
 
 	Settings model.Config // of a real model
@@ -39,7 +39,7 @@ func Money(amount float64) string {
 func Stubs(size int) []Member {
 	panel := make([]Member, size)
 	for i := range panel {
-		panel[i] = Member{Name: fmt.Sprint("stub", i+1), Model: skim.Model(i)}
+		panel[i] = Member{Name: fmt.Sprint("stub", i+1), Model: stubmodel.Model(i)}
 	}
 	return panel
 }
@@ -103,7 +103,7 @@ type said struct {
 func (m *meter) ask(ctx context.Context, call *judge.Call) (judge.Reply, error) {
 	s, known := m.said[call.Page]
 	if !known || !m.replays {
-		s.reply, s.spent, s.err = desk.Ask(ctx, m.Model, call)
+		s.reply, s.spent, s.err = runner.Ask(ctx, m.Model, call)
 		m.said[call.Page] = s
 	}
 	if spent := s.spent; spent.Input > 0 {

@@ -11,7 +11,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/judge"
-	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/judge/runner"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
@@ -20,7 +20,7 @@ import (
 // step at a time, on a clock that stands still while a page or a reply is awaited.
 type seat struct {
 	meter
-	web   desk.Web
+	web   runner.Web
 	asked *contract.Case
 
 	judge   *judge.Judge

@@ -15,7 +15,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/judge"
-	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/judge/runner"
 	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
@@ -23,7 +23,7 @@ import (
 type Trial struct {
 	Template *contract.Template
 	Panel    []Member // two or more
-	Web      desk.Web
+	Web      runner.Web
 	Least    float64 // the share of votes that must agree, or a case is split
 	Plan     Plan    // for a forecast; there is none if it is zero
 }
@@ -149,7 +149,7 @@ func (t Trial) run(ctx context.Context, c Case, r *Result) error {
 
 // A library fetches each page once, for the whole panel.
 type library struct {
-	web desk.Web
+	web runner.Web
 
 	mu      sync.Mutex
 	pages   map[source.Request]source.Page

@@ -14,7 +14,7 @@ import (
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/lab/saved"
-	"github.com/tallyhall/tallyhall/internal/lab/skim"
+	"github.com/tallyhall/tallyhall/internal/lab/stubmodel"
 	"github.com/tallyhall/tallyhall/internal/model"
 )
 
@@ -134,7 +134,7 @@ func TestAPanelOfProviders(t *testing.T) {
 	provider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var request struct{ Messages [2]struct{ Content string } }
 		json.NewDecoder(r.Body).Decode(&request)
-		reply := must(skim.Model(0).Answer(request.Messages[0].Content, request.Messages[1].Content))
+		reply := must(stubmodel.Model(0).Answer(request.Messages[0].Content, request.Messages[1].Content))
 		w.Header().Set("Content-Type", "application/json")
 		fmt.Fprintf(w, `{"choices": [{"message": {"content": %s}}]}`, must(json.Marshal(reply)))
 	}))

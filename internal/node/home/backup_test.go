@@ -160,7 +160,7 @@ func TestARestoreKeepsAMarkThatShowsVotes(t *testing.T) {
 	public, key, _ := ed25519.GenerateKey(nil)
 	noError(t, order.Found(lostKeys.MarkFile(), public))
 	log, err := order.Open(order.Config{
-		Dir: t.TempDir(), Mark: lostKeys.MarkFile(), Network: "test", Genesis: time.Now(),
+		Dir: t.TempDir(), SignStateFile: lostKeys.MarkFile(), Network: "test", Genesis: time.Now(),
 		Members: []order.Member{{Key: public, Addr: "127.0.0.1:0"}}, Key: key,
 	})
 	noError(t, err)

@@ -29,7 +29,7 @@ func TestAPlanThatIsDatedAheadIsWaitedFor(t *testing.T) {
 	now := time.Now()
 	due := now.Add(time.Minute)
 	r := Run{Waiting: func(string) { now = due }, Log: order.Config{
-		Dir: t.TempDir(), Mark: filepath.Join(t.TempDir(), "signed"), Network: "test", Genesis: now,
+		Dir: t.TempDir(), SignStateFile: filepath.Join(t.TempDir(), "signed"), Network: "test", Genesis: now,
 		Members: []order.Member{{Key: public, Addr: "127.0.0.1:1"}}, Key: private, Clock: func() time.Time { return now },
 	}}
 	draft, err := order.Plan(r.Log, nil)

@@ -169,7 +169,7 @@ func (r *Replica) take() *draft {
 	d.due += min(time.Duration(d.cut.Rows())*summingARow, mostSumming)
 	first := record.Encode(summary{
 		Link: r.link, Noticed: r.noticed, Shares: r.collector.Snapshot(), Ended: r.ended.Load(), LogBytes: r.logBytes.Load(),
-		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due, Lobby: r.lobby.entries, Register: r.register.Snapshot(), LastOf: r.lastOf,
+		Epoch: r.Epoch().Document, First: r.Epoch().First, Due: d.due, Lobby: r.lobby.entries, Register: r.openTree.Snapshot(), LastOf: r.lastOf,
 	})
 	latest, frozen, wanted := *r.latest.Load(), r.hall.Freeze(), !r.saving.Load()
 	if latest.ids == nil {
@@ -270,7 +270,7 @@ func (r *Replica) restore(saved []byte, host hall.Host) error {
 	r.last.logBytes, r.lastTaken = s.LogBytes, r.hall.Now().Clock
 	r.taken = &draft{Checkpoint: Checkpoint{Label: label}, due: s.Due, encoded: make(chan struct{})}
 	close(r.taken.encoded)
-	return errors.Join(r.collector.Restore(s.Shares), r.lobby.restore(s.Lobby), r.register.Restore(s.Register))
+	return errors.Join(r.collector.Restore(s.Shares), r.lobby.restore(s.Lobby), r.openTree.Restore(s.Register))
 }
 
 // restoreHall reads the contracts of open questions from the shelf. If that has failed, no block is under way, so it can say so.

@@ -60,14 +60,14 @@ func TestARequestIsDatedByTheBlockAfterItsOwn(t *testing.T) {
 	for q := range s.hall.InMemory {
 		t.Fatalf("%s is listed before it has its date", q.ID)
 	}
-	if s.hall.Question(first) != nil || s.Register().Has(first) {
+	if s.hall.Question(first) != nil || s.OpenTree().Has(first) {
 		t.Fatal("a question is shown before it has its date")
 	}
 
 	next := s.block(s.shares()...)
 	date := next.Block.Time.UnixMilli()
 	for _, id := range []record.QuestionID{first, second} {
-		if q := s.hall.Question(id); q == nil || q.Asked.Unix != date || !s.Register().Has(id) {
+		if q := s.hall.Question(id); q == nil || q.Asked.Unix != date || !s.OpenTree().Has(id) {
 			t.Errorf("after the next block, a question is %+v", q)
 		}
 	}

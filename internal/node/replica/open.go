@@ -6,22 +6,22 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/opentree"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/register"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
-// ErrNotEntered means that a question is open, but the register does not have it as the hall had a moment ago.
+// ErrNotEntered means that a question is open, but the tree of open questions does not have it as the hall had a moment ago.
 var ErrNotEntered = errors.New("the question is not in the register")
 
-// Register returns the register of open questions, once it has had every block that the hall has.
-func (r *Replica) Register() *register.Register {
+// OpenTree returns the tree of open questions, once it has had every block that the hall has.
+func (r *Replica) OpenTree() *opentree.Tree {
 	r.stored()
-	return r.register
+	return r.openTree
 }
 
-// Entry returns the register's latest page, and the way to its root from a question. The page is nil if that is not open.
-func (r *Replica) Entry(id record.QuestionID) (*register.Page, seal.Proof, error) {
+// Entry returns the latest page of the tree of open questions, and the way to its root from a question. The page is nil if that is not open.
+func (r *Replica) Entry(id record.QuestionID) (*opentree.Page, seal.Proof, error) {
 	var entry *record.Entry
 	r.Read(func(h *hall.Hall) {
 		if q := h.Record(id); q != nil {
@@ -31,7 +31,7 @@ func (r *Replica) Entry(id record.QuestionID) (*register.Page, seal.Proof, error
 	if entry == nil {
 		return nil, seal.Proof{}, nil
 	}
-	page, proof := r.Register().Prove(entry)
+	page, proof := r.OpenTree().Prove(entry)
 	if page == nil {
 		return nil, seal.Proof{}, ErrNotEntered
 	}
@@ -39,7 +39,7 @@ func (r *Replica) Entry(id record.QuestionID) (*register.Page, seal.Proof, error
 }
 
 // Sealed waits for a page's seal, and returns the way to that from its root.
-func (r *Replica) Sealed(ctx context.Context, page *register.Page) (seal.Proof, error) {
+func (r *Replica) Sealed(ctx context.Context, page *opentree.Page) (seal.Proof, error) {
 	sealed, stop := r.waiters.heights.listen(page.Height)
 	defer stop()
 	for {
@@ -56,7 +56,7 @@ func (r *Replica) Sealed(ctx context.Context, page *register.Page) (seal.Proof, 
 	}
 }
 
-// archived is for the register, while a root is worked out. If the disk fails, so does that.
+// archived is for the tree of open questions, while a root is worked out. If the disk fails, so does that.
 func (r *Replica) archived(id record.QuestionID) bool {
 	values, err := r.store.Locate(id)
 	if err != nil {

@@ -28,8 +28,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/opentree"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/register"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
 	"github.com/tallyhall/tallyhall/internal/store/ids"
@@ -54,7 +54,7 @@ type Replica struct {
 	trees      *lru.Cache[uint64, *seal.Tree]
 	waiters    *waiters
 	early      early
-	register   *register.Register
+	openTree   *opentree.Tree
 	statements spares[statements]
 
 	ended, logBytes atomic.Uint64 // since the genesis
@@ -111,7 +111,7 @@ type Applied struct {
 func Open(network record.Network, genesis *home.Genesis, self record.Validator, s *store.Store) (*Replica, error) {
 	r := &Replica{Inspector: NewInspector(network, genesis), Listener: deaf{}, genesis: genesis, store: s, waiters: newWaiters(), lastOf: map[string]uint64{}}
 	r.statements = make(spares[statements], blocksUnderWay)
-	r.register = register.New(register.Depth, r.archived)
+	r.openTree = opentree.New(opentree.Depth, r.archived)
 	r.epoch.Store(r.ahead.Load())
 	r.latest.Store(nothingPending(0))
 	r.trees, _ = lru.New[uint64, *seal.Tree](recentTrees) // fails only for a size below 1
@@ -211,11 +211,11 @@ func (r *Replica) Decide(block *Block) (*Decision, error) {
 
 // root encodes and hashes what the hall has decided.
 func (r *Replica) root(block *Block, d *Decision) error {
-	needsSeal := d.draft != nil || d.Effects.NeedsSeal || register.NeedsSeal(d.Block.Batches, &d.Effects)
-	page := make(chan *register.Page, 1)
+	needsSeal := d.draft != nil || d.Effects.NeedsSeal || opentree.NeedsSeal(d.Block.Batches, &d.Effects)
+	page := make(chan *opentree.Page, 1)
 	r.endedBefore = r.ended.Load()
 	if needsSeal {
-		go func() { page <- r.register.Turn(r.hall, d.Block.Batches, &d.Effects) }()
+		go func() { page <- r.openTree.Turn(r.hall, d.Block.Batches, &d.Effects) }()
 	}
 	written := &d.leaves.block
 	written.Spotless = !block.blemished.Load() && len(d.Block.BadShares) == 0

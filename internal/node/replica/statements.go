@@ -47,7 +47,7 @@ func (r *Replica) state(leaves *statements, applied Applied, d *draft, block *Bl
 		skipped = block.spentSeqs - min(block.spentSeqs, r.ended.Load())
 	}
 	level.Total = record.Total{Ended: r.ended.Add(skipped + uint64(len(ended))), Unix: applied.Block.Time.UnixMilli()}
-	const others = 4 // the link, the total, a checkpoint and the register
+	const others = 4 // the link, the total, a checkpoint and the tree of open questions
 	level.Leaves = make([]record.Digest, 0, len(applied.Effects.Replies)+len(ended)+others)
 	leaves.add(record.Statement{Link: &r.link})
 	level.Notices, r.noticed = r.noticed, record.Digest{}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tallyhall/tallyhall/internal/turns"
+	"github.com/tallyhall/tallyhall/internal/fairqueue"
 )
 
 const maxHandshakes = 1024
@@ -27,7 +27,7 @@ type handshake struct {
 func (h *handshakes) enter(conn net.Conn) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	address := turns.ClientAt(conn.RemoteAddr().String())
+	address := fairqueue.ClientAt(conn.RemoteAddr().String())
 	if len(h.waiting) == maxHandshakes {
 		victim := slices.MaxFunc(h.waiting, func(a, b handshake) int { return h.from[a.address] - h.from[b.address] })
 		if h.from[victim.address] <= h.from[address] {

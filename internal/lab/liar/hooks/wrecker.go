@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/lab/liar"
+	"github.com/tallyhall/tallyhall/internal/lab/wrecker"
 	"github.com/tallyhall/tallyhall/internal/node"
 	"github.com/tallyhall/tallyhall/internal/order"
-	"github.com/tallyhall/tallyhall/internal/order/wrecker"
 )
 
 // wrecking returns the hooks of a validator that is honest in all but the log,

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/judge/runner"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
@@ -196,7 +196,7 @@ func readPrompt(material string) (p prompt, ok bool) {
 		}
 		switch name, _, _ := strings.Cut(tag, "-"); name {
 		case "note":
-			if _, address, has := strings.Cut(inside, "\n"+desk.AddressNote); has && len(p.pages) == 0 {
+			if _, address, has := strings.Cut(inside, "\n"+runner.AddressNote); has && len(p.pages) == 0 {
 				p.url, _, _ = strings.Cut(address, "\n")
 			}
 		case "page":

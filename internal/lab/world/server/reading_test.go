@@ -11,7 +11,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/evidence"
 	"github.com/tallyhall/tallyhall/internal/judge"
-	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/judge/runner"
 	"github.com/tallyhall/tallyhall/internal/lab/dice"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/model"
@@ -60,7 +60,7 @@ func BenchmarkOneReading(b *testing.B) {
 		page = web.Parse(r.request, r.html, "text/html; charset=utf-8")
 		rest, _ = evidence.Rest(&page, r.cues, false)
 		r.call.Page.Text = page.Text
-		reply, _, err := desk.Ask(b.Context(), &r.model, &r.call)
+		reply, _, err := runner.Ask(b.Context(), &r.model, &r.call)
 		if err != nil {
 			b.Fatal(err)
 		}

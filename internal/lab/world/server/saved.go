@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/lab/saved"
-	"github.com/tallyhall/tallyhall/internal/lab/skim"
+	"github.com/tallyhall/tallyhall/internal/lab/stubmodel"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 )
 
@@ -49,13 +49,13 @@ func (s *Server) skims(p prompt) bool {
 		return false
 	}
 	_, _, err := s.savedFile(p.url)
-	return p.foreign || err == nil || skim.IsOneOff(p.instructions)
+	return p.foreign || err == nil || stubmodel.IsOneOff(p.instructions)
 }
 
 // skim has a reader's usual delays and faults, but not its mistakes.
 func (s *Server) skim(reader int, nonce uint64, p prompt) (string, world.Flaw, time.Duration) {
 	call := s.world.Model(reader).Judge(nonce, true)
-	text, err := skim.Model(reader).Answer(p.instructions, p.material)
+	text, err := stubmodel.Model(reader).Answer(p.instructions, p.material)
 	if err != nil {
 		text = err.Error()
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/tallyhall/tallyhall/examples"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/judge"
-	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/judge/runner"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/world"
 	"github.com/tallyhall/tallyhall/internal/model"
@@ -67,7 +67,7 @@ func (l lab) call(f *web.Fetcher, about world.Incident, site string) *judge.Call
 }
 
 func ask(ctx context.Context, m *model.Client, call *judge.Call) (judge.Reply, error) {
-	reply, _, err := desk.Ask(ctx, m, call)
+	reply, _, err := runner.Ask(ctx, m, call)
 	return reply, err
 }
 

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhall/tallyhall/internal/judge"
-	"github.com/tallyhall/tallyhall/internal/judge/desk"
+	"github.com/tallyhall/tallyhall/internal/judge/runner"
 )
 
 const (
@@ -44,7 +44,7 @@ type Mark struct {
 }
 
 // Sit has a model read some cases, so many at once, and returns the marks in the cases' order.
-func Sit(ctx context.Context, m desk.Model, cases []*Case, atOnce int) []Mark {
+func Sit(ctx context.Context, m runner.Model, cases []*Case, atOnce int) []Mark {
 	marks := make([]Mark, len(cases))
 	var reading errgroup.Group
 	reading.SetLimit(atOnce)
@@ -65,11 +65,11 @@ func Sit(ctx context.Context, m desk.Model, cases []*Case, atOnce int) []Mark {
 }
 
 // Read puts a call to a model, and lets it repair a malformed reply once, as a validator does.
-func Read(ctx context.Context, m desk.Model, call judge.Call) (judge.Reply, error) {
-	reply, _, err := desk.Ask(ctx, m, &call)
+func Read(ctx context.Context, m runner.Model, call judge.Call) (judge.Reply, error) {
+	reply, _, err := runner.Ask(ctx, m, &call)
 	if errors.Is(err, judge.ErrMalformed) {
 		call.Repair = err.Error()
-		reply, _, err = desk.Ask(ctx, m, &call)
+		reply, _, err = runner.Ask(ctx, m, &call)
 	}
 	return reply, err
 }
