@@ -20,7 +20,7 @@ document at 16 validators, and about 100 bytes more for each further one.
 | keep all of block H | up to 4 MB of other people's requests, served to strangers |
 | CometBFT's list of validator updates | it gives newcomers priorities of its own, which undoes the shuffle and the couriers' knowledge of who is next |
 
-We overwrite the next set as CometBFT saves its state instead (`stateStore.Save`), which an upgrade must check along with `seam.go`.
+We overwrite the next set as CometBFT saves its state instead (`stateStore.Save`), which an upgrade must check along with `comet_seam.go`.
 The shuffle keeps its seed: a seed taken from the document or the block could be ground by whoever made that. Newcomers slot in by number.
 
 **Each header carries a digest of the chain**, as its app hash. Otherwise an anchor would pass on a node that had missed an epoch

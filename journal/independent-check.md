@@ -9,6 +9,10 @@ own (`internal/lab/outside`). It borrows only the founding of a network, the sim
 On separate machines, run `review found` and then `node` on each, and `review record` on one more; the faults are yours
 to cause. To replace a machine, found it again and remove its `data`. `review check FILE` checks a transcript again.
 
+**This checker has since been deleted,** with its command. It was the third checker and the third load generator, at 2,900 lines.
+`lab/check` knows who lied, and `promises/check` shares no code with the system, so those two stay. Runs of an independent checker on several hosts were lost with it.
+Commit b8e084f6 still has it.
+
 ## What is promised, and how it is checked
 
 Every request goes to a node drawn at random, dead or alive. Clients resend, race two bodies under one key, give up

@@ -19,7 +19,7 @@ verification. Supply the rest (`internal/order`):
 | state | none stored: it follows from the newest block and the [chain of epochs](changing-the-log.md) |
 | catch-up | pulls decided blocks while consensus keeps running |
 
-The price is about 3,200 lines of ours, and `seam.go`, which reaches three private fields of CometBFT by reflection.
+The price is about 3,200 lines of ours, and `comet_seam.go`, which reaches three private fields of CometBFT by reflection.
 An upgrade of CometBFT needs that file checked.
 
 **Measured** on one shared 32-core machine, one run each. Forty processes, 1 MB/s, four entries a second from each:

@@ -52,7 +52,7 @@ Seven real processes on real disks, all killed with `kill -9` under load four ti
 The tests in `internal/order/restart_test.go` drop none, some or all of the unsynced writes, and fail if a key ever
 votes two ways. They crash at random instants, and have not met real power loss. `disk_test.go` cuts the power, and
 fills the disk, at each write in turn. A failure to create Pebble's next log file used to end the process with an
-unclear message; now Pebble never sees a failed write (`fuse.go`), and the log stops with the disk's error.
+unclear message; now Pebble never sees a failed write (`disk_fuse.go`), and the log stops with the disk's error.
 
 Pruning, and joining a pruned log, are in [snapshots](snapshots.md).
 

@@ -68,7 +68,7 @@ The newcomers of one epoch proposed in a row, and block sync took in only one bl
   design 20.0 s, they give 22.9 s. So the stock node would be near 24 s, and miss the rule's 22 s by about 2 s. That is an estimate, not a run.
 
 The commit "order: back to our own gossip and stores, with the mark and recovery" removed it. The mark, recovery, bans and evidence stayed. All that leans on CometBFT's
-insides is now in `seam.go`, and each has a test that fails if an upgrade changes it.
+insides is now in `comet_seam.go`, and each has a test that fails if an upgrade changes it.
 
 With ours back, `wreckers` at 40 validators met its limits on one busy machine of 32 cores: a p99 of 19.1 s, none refused, no violation, 0.34 cores and 607 MB.
 Its fuzzers, which sign what they make up, reached 2,000 to 3,200 inputs a second on four workers.

@@ -20,8 +20,8 @@ const leastRecovery = time.Minute
 // been off for one. Such a node first asks everyone for their epochs and their newest header.
 // It follows each answer in a chain apart, and keeps only the recoveries.
 //
-// The recovery sync ends once more members of one epoch than can be liars have answered who have synced
-// themselves. Any other may have missed the same recovery. But a network that was all off must start,
+// The sync ends once the members of one epoch who have answered, and whose own sync is over, are more
+// than can be liars. Any other may have missed the same recovery. But a network that was all off must start,
 // so it also ends once over two thirds have answered: some honest one of those took part in each.
 type recoverySync struct {
 	*Comet

@@ -6,7 +6,7 @@
 
 **Cause.** A leaver stopped at once, and its peers dropped its key. Only keepers that stayed filled the new ones.
 
-**Fix.** A leaver hands on every text before it exits with code 6 (`keeper/bequeath.go`). It works out the new keepers by the rule that the accounts use, and goes on until as many validators have each text as its owner names,
+**Fix.** A leaver hands on every text before it exits with code 6 (`statements/bequeath.go`). It works out the new keepers by the rule that the accounts use, and goes on until as many validators have each text as its owner names,
 with stand-ins as for a new statement. Members take such copies, and nothing else, from any key of a past epoch, and check each against the log. A leaver that was off does the same at its next start.
 A text whose request reaches the log only after a boundary is given to its keepers again before the 202.
 

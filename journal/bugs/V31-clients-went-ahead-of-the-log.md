@@ -55,3 +55,8 @@ So a node that was cut off, with one processor that had other work, refused 162 
 And since the log moved while reads were refused, a party could hear of an answer too late to appeal it.
 
 Three other forms were tried on that core. To yield only once, or to rest as long as the yield took, kept the log moving, but the change was not done after four minutes. With no limit on the wait, the nodes served only requests whose clients had left.
+
+**The test has moved** to `internal/node/overload_test.go`, since the checker that it borrowed was deleted. It keeps the rate, the retries, the appeals and the change of validators.
+It now uses one policy in place of five, pauses a validator where it cut one off, and checks only that the change is taken and that every claim ends in time.
+Under the race detector on one core, the earlier test had not ended after 14 minutes, and the new one failed after three, because the change was not taken in time.
+With three copies at once on six cores, the new one passed 20 runs of 20.

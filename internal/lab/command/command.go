@@ -4,6 +4,7 @@ package command
 
 import (
 	"encoding/json"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -20,13 +21,21 @@ This program holds validators that lie. Operators run tallyhall, which holds non
 	}
 	node := cli.NodeCommand()
 	node.Hidden = true
-	program.AddCommand(benchCommand(), simCommand(), checkCommand(), reviewCommand(), examCommand(), node, labNodeCommand(), labWorldCommand())
+	program.AddCommand(benchCommand(), simCommand(), checkCommand(), examCommand(), node, labNodeCommand(), labWorldCommand())
 	return cli.Run(program)
 }
 
 func wantsJSON(cmd *cobra.Command) bool {
 	wanted, _ := cmd.Flags().GetBool("json") // A command without the flag prints prose.
 	return wanted
+}
+
+// progress keeps what is not the result out of the way of its JSON.
+func progress(cmd *cobra.Command) io.Writer {
+	if wantsJSON(cmd) {
+		return cmd.ErrOrStderr()
+	}
+	return cmd.OutOrStdout()
 }
 
 // printResult writes v if JSON was asked for, and otherwise leaves it to prose.
