@@ -25,8 +25,23 @@ class Backups:
         replies = await asyncio.gather(*(self.c.read(qid, app, node=v) for qid, app in ended[::len(ended) // 30 + 1] + ended[-10:]))
         return {reply.body["id"]: digest(reply) for reply in replies if reply.body.get("status") in ENDED}
 
+    async def daily(self, v: int, cut_short: bool) -> None:
+        """Backs a running node up into the folder that has its earlier backups, and keeps a copy of that folder. The copy must restore even if a later backup was killed."""
+        net, served = self.net, await self.served(v)
+        os.makedirs(folder := os.path.join(self.folder, f"daily-{v}"), exist_ok=True)
+        for last in False, True:
+            code, out = await net.command("backup", folder, "--dir", net.home(v), "--unencrypted", timeout=self.c.dice.uniform(.02, .4) if last and cut_short else 120)
+            if not (last and cut_short):
+                self.c.note("command", promise="N12", what="backup into a folder", code=code, out=out[-400:])
+            if not last:
+                await asyncio.sleep(self.c.dice.uniform(5, 12))
+                served |= {} if cut_short else await self.served(v)
+        copy = os.path.join(self.folder, self.c.name(""))
+        await asyncio.to_thread(shutil.copytree, folder, f"{copy}/{v}.backup")
+        await self.keep(copy, v, "daily, cut short" if cut_short else "daily", served)
+
     async def take(self, v: int, kind: str, served: dict[str, str]) -> None:
-        """The other operators save only their keys. Damage is done to a copy, so that it costs the network nothing."""
+        """Damage is done to a copy, so that it costs the network nothing."""
         net, home = self.net, self.net.home(v)
         os.makedirs(folder := os.path.join(self.folder, self.c.name("")))
         if kind == "damaged":
@@ -40,6 +55,11 @@ class Backups:
         if code:
             self.c.note("shown", promise="Z65", path=f"the files left by a backup that failed with: {out[-300:]}", got=glob.glob(folder + "/*.backup*"), want=[])
             return await net.remove(folder)
+        await self.keep(folder, v, kind, served)
+
+    async def keep(self, folder: str, v: int, kind: str, served: dict[str, str]) -> None:
+        """The other operators save only their keys."""
+        net = self.net
         for other in set(net.members) - {v}:
             code, out = await net.command("backup", f"{folder}/{other}.backup", "--dir", net.home(other), "--unencrypted", "--no-data")
             self.c.note("command", promise="O9", what="backup --no-data", code=code, out=out[-400:])
@@ -54,9 +74,10 @@ class Backups:
     async def restore(self, folder: str, source: int, kind: str, served: dict[str, str]) -> None:
         c, net = self.c, Cluster(self.net.binary, folder, 0, self.net.base, self.net.record)
         net.members = sorted(int(name.removesuffix(".backup")) for name in os.listdir(folder) if name.endswith(".backup"))
+        promise = "N12" if kind.startswith("daily") else "Z65"
         for v in net.members:
             code, out = await net.command("restore", f"{v}.backup", "--dir", net.home(v))
-            c.note("command", promise="Z65", what=f"restore, {kind}", code=code, out=out[-400:])
+            c.note("command", promise=promise, what=f"restore, {kind}", code=code, out=out[-400:])
             if code:
                 return
             for path in glob.glob(net.home(v, "webhooks.json*")):  # What happens from here on is another history.
@@ -78,6 +99,6 @@ class Backups:
             for v in net.members:
                 got = await asyncio.gather(*(read(qid, v) for qid in served))
                 lost = {qid: now for (qid, then), now in zip(served.items(), got, strict=True) if now != then}
-                c.note("shown", promise="Z65", node=v, path=f"the results lost by a backup of {source}, {kind}", got=lost, want={})
+                c.note("shown", promise=promise, node=v, path=f"the results lost by a backup of {source}, {kind}", got=lost, want={})
         finally:
             await net.stop()
