@@ -33,3 +33,20 @@ func TestAppealsThatAreNeverFiledSoonGetNoEarlyReading(t *testing.T) {
 		t.Errorf("where one appeal in ten is late, the judge began on only %d of 100", begun)
 	}
 }
+
+// A flooded appeal can reach a node that has just started before its first block does.
+func TestASeatCanBeForeseenBeforeTheFirstBlock(t *testing.T) {
+	s := newStage(string(must(os.ReadFile("testdata/three.yaml"))), 64)
+	s.play(t, "foresee h1 appeal")
+	s.judge.OnForeseen(s.now(), s.foreseen)
+	if len(s.judge.Ready().Fetches) == 0 {
+		t.Fatal("the judge fetches nothing ahead")
+	}
+
+	// Those fetches began before the call, so the real seat makes its own.
+	s.play(t, "sit h1 appeal")
+	s.judge.OnDuties(s.now(), s.hallClock(), s.duties)
+	if len(s.judge.Ready().Fetches) == 0 {
+		t.Error("the seat relies on pages that were fetched before it was called")
+	}
+}
