@@ -6,13 +6,15 @@ import asyncio
 import json
 import os
 import urllib.parse
+from collections.abc import Awaitable, Callable
 
 from clients import Clients
 from wire import Reply, iso, now, public_key
 
 PREFIX = "policy-1"  # The reinsurer reads the policies whose ids begin so.
-FILTERS = ({}, {}, {"outcome": "awarded"}, {"outcome": "denied"}, {"outcome": "unresolved"}, {"status": "undetermined"}, {"paid": "true"}, {"template": "port_shared"},
-           {"app": "broker"}, {"contract": "policy-0"}, {"template": "port", "outcome": "awarded", "app": "acme"})
+FILTERS: tuple[dict[str, str], ...] = (
+    {}, {}, {"outcome": "awarded"}, {"outcome": "denied"}, {"outcome": "unresolved"}, {"status": "undetermined"}, {"paid": "true"}, {"template": "port_shared"},
+    {"app": "broker"}, {"contract": "policy-0"}, {"template": "port", "outcome": "awarded", "app": "acme"})
 
 
 def ids_in(value: object) -> set[str]:
@@ -35,7 +37,7 @@ class Auditor:
         until = self.dice.choice([self.c.last_ended, self.dice.uniform(self.began, self.c.last_ended)])
         return {"ended_after": iso(until - self.dice.uniform(2, most)), "ended_before": iso(until)}
 
-    def get(self, path: str, limited: bool, node: int | None = None):
+    def get(self, path: str, limited: bool, node: int | None = None) -> Awaitable[Reply]:
         return self.c.cluster.http.call(self.c.node() if node is None else node, "GET", path, f"th_{self.seed}_acme" if limited else self.c.token("acme"), timeout=10)
 
     async def pages(self, path: str, limited: bool, node: int | None) -> list[Reply]:
@@ -97,7 +99,7 @@ class Auditor:
         c.in_use = [len(c.secrets) - 1, *c.in_use] if len(c.in_use) == 1 else c.in_use[:1]
         await c.put_webhook(1, "acme", c.in_use)
 
-    async def keep_turning(self, running) -> None:
+    async def keep_turning(self, running: Callable[[], bool]) -> None:
         while running():
             await asyncio.sleep(self.dice.uniform(2, 8))
             await self.turn_secret()
@@ -107,18 +109,20 @@ class Auditor:
             reply = await self.c.persist(lambda: self.c.call(None, "GET", "/v1/validators/timesheet?month=" + iso(self.began)[:7], node=v), 10)
             self.c.note("timesheet", **reply.facts(), month=iso(self.began)[:7], rows=reply.body.get("validators"))
 
-    async def dig(self, nodes: list[int], promise: str, running) -> int:
+    async def dig(self, nodes: list[int], promise: str, running: Callable[[], bool]) -> int:
         """Asks some nodes again and again for old results, old totals, and old claims under their keys. Returns how often a read got 503."""
         c, s, put_off = self.c, now(), 0
 
         async def one(v: int) -> None:
             nonlocal put_off
-            while running() and c.ended:
+            while running():
+                await asyncio.sleep(.05)
+                if not c.ended:
+                    continue
                 reply = await c.read(*self.dice.choice(list(c.ended.items())), node=v)
                 put_off += reply.code == 503
                 if reply.code and (luck := self.dice.random()) < .2:
                     await (self.count(v) if luck < .1 else c.ask(self.dice.choice(c.old_claims), tries=1, node=v))
-                await asyncio.sleep(.05)
         await asyncio.gather(*(one(v) for v in nodes for _ in range(3)))
         c.note("dug", promise=promise, nodes=nodes, s=s, r=now())
         return put_off

@@ -121,11 +121,28 @@ def hearings(judge: "Judge") -> None:
                 judge.check("Z14", a["code"] == 202, "a holder's first appeal was refused within its window:", a)
 
 
+def swayed(judge: "Judge", q: dict) -> bool:
+    """Whether liars completed the bar of a divided claim by copying, as promise P4 allows. The seats are then not evenly divided.
+
+    They must have been lying in the protocol at the time. Each honest seat must have given its own model's reading, and most of the honest must have read what passed.
+    """
+    record, liars = judge.records.get(q["id"]), judge.run["liars"]
+    if q["status"] != "final" or not record or not record.get("standing"):
+        return False
+    hearing, split = record["rounds"][record["standing"] - 1], book.SPLITS[judge.trials[q["id"]]["kind"]]
+    own = {v: split[v % 2] for v in range(judge.run["validators"])}
+    gave = {seat["validator"]: seat["answer"].get("hours") for seat in hearing["seats"] if "answer" in seat}
+    agree, honest = {v for v, hours in gave.items() if hours == q["answer"].get("hours")}, own.keys() - set(liars)
+    return (any(f["plan"] == "traitors" and f["s"] <= unix(q["ended_at"]) and unix(q["asked_at"]) <= f["r"] for f in judge.of["fault"])
+            and all(hours == own.get(v) for v, hours in gave.items() if v not in liars) and any(gave[v] != own.get(v) for v in agree)
+            and len(agree) >= hearing["bar"] and 2 * len(agree & honest) > len(honest))
+
+
 def borderline(judge: "Judge") -> None:
     """Half of the models read a sum that pays nothing. That needs only an ordinary count, so it passes whenever the draw falls on them, and must pass no more often."""
     n, draws, zeros = judge.run["validators"], set(), set()
     for qid, record in judge.records.items():
-        if judge.trials.get(qid, {}).get("kind") != book.BORDERLINE or not (q := judge.results.get(qid)):
+        if judge.trials.get(qid, {}).get("kind") != book.BORDERLINE or not (q := judge.results.get(qid)) or swayed(judge, q):
             continue
         draws |= {h["hearing"] for h in record["rounds"]}
         if q["status"] == "final":

@@ -22,7 +22,7 @@ CHECKS = {
     "N11": "a list or a total of a past span is exact, at any node",
     "N12": "a folder of daily backups restores its results by itself",
     "N13": "an emptied node gives an old result or 503",
-    "N14": "so does a node whose archive is away",
+    "N14": "so does a node whose archive is away or damaged",
     "N15": "every node has the same timesheet, with every vote",
     "N16": "a delivery is signed with just the secrets in force",
 }

@@ -51,8 +51,8 @@ class Claims(Script):
         self.c.note("expected", promise=promise, id=q["id"], want={"status": "final", **want}, note=note or None, without=without or None)
         return await self.follow(promise, q)
 
-    def claim(self, promise: str, contract: str, app: str = "broker", incident: str = "latest"):
-        return self.post(promise, app, f"/v1/contracts/{contract}/questions", {"args": {"incident": incident}})
+    async def claim(self, promise: str, contract: str, app: str = "broker", incident: str = "latest") -> dict:
+        return await self.post(promise, app, f"/v1/contracts/{contract}/questions", {"args": {"incident": incident}})
 
     def in_all(self, promise: str, contract: str, total: int) -> None:
         self.c.sums[contract] = promise, self.payer
@@ -70,7 +70,8 @@ class Claims(Script):
     async def one_sum(self) -> None:
         """Losses, and lesser reports of the same losses, are claimed in any order, and many at once. The policy has a deductible, a share and a limit."""
         limit, hours = self.dice.choice([900, 1700, 10 ** 6]), [self.dice.choice([31, 55, 110]) for _ in range(5)]
-        contract, stories = await self.policy("N1", "port_excess", limit), {}
+        contract = await self.policy("N1", "port_excess", limit)
+        stories: dict[str, dict] = {}
         for i, lasted in enumerate(hours):
             began = self.began - 10 * i * DAY
             stories |= {f"loss{i}": book.closure(began, lasted), f"early{i}": book.closure(began + DAY, min(lasted, 55))}
