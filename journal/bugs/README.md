@@ -1001,3 +1001,4 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [W12](W12-an-appeal-past-the-allowance.md): an appeal past the allowance was told to wait for too long
 - [W36](W36-two-sizes-for-a-template.md): a template of the size that the API states was refused
 - [WATCH1](WATCH1-skipped-sites-hid-a-correction.md): the sites that seats had not waited for kept a watch from following a correction
+- [EARLY1](EARLY1-an-appeal-before-the-first-block.md): an appeal that came before the first block made a restarted node panic
