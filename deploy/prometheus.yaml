@@ -1,4 +1,5 @@
-# Put your validators' `metrics` addresses in place of these. A dev cluster lists its own in dev.json.
+# Under targets, list the `metrics` address from each validator's settings.json. See docs/MONITORING.md.
+# A practice network (tallyhall dev) lists its addresses in dev.json.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
