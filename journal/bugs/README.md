@@ -402,6 +402,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [X16](X16-one-seat-sees-a-correction.md): one seat that saw a correction ended a clear claim
 - [X17](X17-links-come-back-late.md): a link that came back after the patience made a disagreement
 - [X18](X18-a-link-that-only-some-can-read.md): a link that only some seats could read made a disagreement
+- [EARLY1](EARLY1-an-appeal-before-the-first-block.md): an appeal that came before the first block made a restarted node panic
 
 ## Commands, alerts and the explorer
 
@@ -1001,4 +1002,3 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [W12](W12-an-appeal-past-the-allowance.md): an appeal past the allowance was told to wait for too long
 - [W36](W36-two-sizes-for-a-template.md): a template of the size that the API states was refused
 - [WATCH1](WATCH1-skipped-sites-hid-a-correction.md): the sites that seats had not waited for kept a watch from following a correction
-- [EARLY1](EARLY1-an-appeal-before-the-first-block.md): an appeal that came before the first block made a restarted node panic
