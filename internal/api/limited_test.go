@@ -174,3 +174,14 @@ func testALimitIsSoundOrRefused(t *testing.T) {
 		n.expect(0, "POST /v1/keys", `{"public_key":"`+public+`",`+rest+`}`, 422, want)
 	}
 }
+
+func TestANodeThatIsBehindHeedsAMoveBeyondATokensLimit(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		n := newTreaty(t)
+		read := "GET /v1/questions/" + n.claims[ceded][0]
+		n.expect(1, read, "", 200, ceded, bearer(n.token)) // control
+		n.set(1, func(node *node) { node.lags = true })
+		n.expect(0, "POST /v1/contracts/"+ceded+"/moves", `{"template":"port_closure_too"}`, 202, "", "Idempotency-Key: move")
+		n.expect(1, read, "", 403, "can only read the policies on port_closure", bearer(n.token))
+	})
+}

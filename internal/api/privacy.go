@@ -61,7 +61,8 @@ func (s *server) caller(ctx context.Context, needs record.Scopes) (*reader, erro
 	}
 	v.note(who.identity)
 	v.reading = true
-	if record.HolderKey(who.app) != nil { // Its key is never revoked, but a policy may have gone to another, or come from one.
+	// A policy may have changed its holder, or moved into or out of a key's limit, with no key being revoked.
+	if record.HolderKey(who.app) != nil || who.key.Limit != nil {
 		return who, v.heedRevocations()
 	}
 	return who, nil
