@@ -17,9 +17,11 @@ type Downtime struct {
 }
 
 // noteDowntime takes what parked a hearing to last until its next try. Unless that was for want of some sites, nobody could look at any.
+// But a hearing that has honest votes, and is only slow to get the rest, shows no such fault. Liars who withhold could cause that at every try.
 func (h *Hearing) noteDowntime(next certificate.Clock) {
 	d, gaps := &h.state.Origin.Down, h.state.Record.Lacks.Gaps()
-	if len(gaps) == 0 || h.state.Trouble != record.NoPages {
+	awaitsStragglers := h.state.Trouble == record.Slow && h.hasHonestVote()
+	if len(gaps) == 0 || h.state.Trouble != record.NoPages && !awaitsStragglers {
 		d.All = next
 	}
 	d.Sites = slices.Clone(d.Sites)

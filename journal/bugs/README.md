@@ -403,6 +403,8 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [X17](X17-links-come-back-late.md): a link that came back after the patience made a disagreement
 - [X18](X18-a-link-that-only-some-can-read.md): a link that only some seats could read made a disagreement
 - [EARLY1](EARLY1-an-appeal-before-the-first-block.md): an appeal that came before the first block made a restarted node panic
+- [WITHHELD1](WITHHELD1-withholders-prolong-a-wait.md): liars who withheld their votes made a claim wait its whole patience for a missing page
+- [CEDED1](CEDED1-a-limit-checked-on-old-state.md): a node that was behind showed a limited token a claim whose policy had moved away
 
 ## Commands, alerts and the explorer
 
