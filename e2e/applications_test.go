@@ -299,11 +299,13 @@ func referenceCommands(l lab) {
 			l.Skip(err)
 		}
 	}
-	reference, err := os.ReadFile("../docs/API.md")
-	l.check(err)
 	var script string
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(reference), -1) {
-		script += block[1]
+	for _, page := range []string{"../docs/API.md", "../docs/reference/http.md"} {
+		text, err := os.ReadFile(page)
+		l.check(err)
+		for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(text), -1) {
+			script += block[1]
+		}
 	}
 	script = strings.NewReplacer("http://127.0.0.1:7400", l.Info.Nodes[0].URL, dev.DefaultDir, l.Cluster.Dir).Replace(script)
 	l.expectOutput(exec.CommandContext(l.ctx, "sh", "-ec", script), 0,

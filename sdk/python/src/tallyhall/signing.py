@@ -1,4 +1,4 @@
-"""What is hashed and signed. docs/API.md defines each of these."""
+"""What is hashed and signed. docs/reference/signing.md defines each of these."""
 
 import hashlib
 import json
