@@ -41,8 +41,11 @@ trap exit TERM
 func TestTheDocumentsCommands(t *testing.T) {
 	sideBySide(t)
 	// The README shows one run of the demo, and each is different.
-	for document, showsEveryRun := range map[string]bool{"README.md": false, "docs/TUTORIAL.md": true} {
-		t.Run(filepath.Base(document), func(t *testing.T) {
+	for document, showsEveryRun := range map[string]bool{
+		"README.md": false, "docs/TUTORIAL.md": true, "docs/start/developer.md": true, "docs/ASKING.md": true,
+		"docs/CONTRACTS.md": true, "examples/README.md": true,
+	} {
+		t.Run(document, func(t *testing.T) {
 			t.Parallel()
 			steps := stepsIn(t, document)
 			seen := follow(t, steps)
