@@ -78,6 +78,14 @@ func (c *Contract) Edition(moves int) record.Edition {
 	return e
 }
 
+// editionOf returns a question's edition, as things stand. An adjuster's answer keeps the one that it was given: see [Books.editionForRuling].
+func (c *Contract) editionOf(ask *Ask) record.Edition {
+	if ask.IsAdjusted {
+		return ask.Edition
+	}
+	return c.Edition(ask.Edition.Moves)
+}
+
 // Newest returns the edition that judges an incident which begins now.
 func (c *Contract) Newest() record.Edition { return c.Edition(len(c.Moves)) }
 

@@ -34,7 +34,12 @@ const claimsLead = 30 * time.Second
 func (b *Books) LookBackSoon(ask *Ask) { b.planLookBack(ask, "", 0, claimsLead) }
 
 // LookBack takes each answer that comes to stand. That gives a beginning, in Unix seconds, or else that is 0.
-func (b *Books) LookBack(ask *Ask, began int64) { b.planLookBack(ask, "", began, 0) }
+// An adjuster's has been held against the earlier editions already.
+func (b *Books) LookBack(ask *Ask, began int64) {
+	if !ask.IsAdjusted {
+		b.planLookBack(ask, "", began, 0)
+	}
+}
 
 // LookBackOnAppeal takes an appeal on the claimant's side, by its number. What it brings is news to the earlier
 // editions too, whose questions may be final by now, so they are asked anew. Its links go before the claim's.
@@ -45,22 +50,43 @@ func (b *Books) LookBackOnAppeal(ask Ask, number int, app string, links []string
 	b.planLookBack(&ask, fmt.Sprint("/appeal-", number), began, 0)
 }
 
+// lookBackOf returns a question's, with no editions yet, and its name on the shelf. A ruling's asks the claim that was ruled on.
+func lookBackOf(ask *Ask, keySuffix string) (name string, _ lookBack) {
+	args, _ := ask.judged()
+	claim := record.Submission{App: Watcher, Key: ask.ID.String() + keySuffix, Args: args, Metadata: ask.Metadata, Links: ask.Links}
+	return ask.Owner + "\x00" + claim.Key, lookBack{Contract: ask.Contract, Claim: claim, IsClaimants: ask.App != ask.Owner && ask.App != Watcher}
+}
+
+// askBackSoon has the claim behind a ruling asked under some editions.
+func (b *Books) askBackSoon(ruling *Ask, editions []int) {
+	name, back := lookBackOf(ruling, "")
+	back.Editions = editions
+	b.keepLookingBack(name, &back, b.Now.Unix)
+}
+
+// planLookBack goes back from a question's own edition. That of a ruling was chosen to suit
+// the adjuster's answer, so once validators are to find another, it goes through all the rest.
 func (b *Books) planLookBack(ask *Ask, keySuffix string, began int64, after time.Duration) {
-	if ask.Edition.Moves == 0 {
+	isRuling := record.IsRuling(ask.Args)
+	if !isRuling && ask.Edition.Moves == 0 {
 		return
-	} else if _, named := cutEdition(ask.Args); named != nil || record.IsRuling(ask.Args) {
+	} else if _, named := cutEdition(ask.Args); !isRuling && named != nil {
 		return
 	}
-	c := b.Peek(ask.Contract)
-	claim := record.Submission{App: Watcher, Key: ask.ID.String() + keySuffix, Args: ask.Args, Metadata: ask.Metadata, Links: ask.Links}
-	name, back := ask.Owner+"\x00"+claim.Key, lookBack{Contract: ask.Contract, Claim: claim}
-	isClaimants := ask.App != ask.Owner && ask.App != Watcher
-	back.IsClaimants = isClaimants
+	c, from := b.Peek(ask.Contract), ask.Edition.Moves
+	name, back := lookBackOf(ask, keySuffix)
+	if isRuling && from < len(c.Moves) && b.Template(c.Template).parsed.PaysByIncident() {
+		from = len(c.Moves)
+		back.Editions = []int{from}
+	}
+	isClaimants := back.IsClaimants
 	waiting := cmp.Or(shelving.Decode[lookBack](b.host.Shelf.Get(askBackSection.key(name))), new(lookBack)).Editions
-	for moves, move := range slices.Backward(c.Moves[:ask.Edition.Moves]) {
+	for moves, move := range slices.Backward(c.Moves[:from]) {
 		template := b.Template(move.Template)
 		if move.Earlier == record.Replace {
 			break
+		} else if moves == ask.Edition.Moves {
+			continue
 		} else if isOnlyJudge := move.Earlier == record.Keep && move.mayJudge(template.parsed, began); !template.parsed.PaysOnce() || template.parsed.Sole() && !isOnlyJudge {
 			continue // It pays no difference: a second question could pay twice, or close the policy.
 		} else if (template.outdated != nil || move.Outdated) && move.Earlier != record.Keep {
@@ -95,7 +121,7 @@ func (b *Books) askBack(s *shift, name string) {
 	b.host.Shelf.Delete(askBackSection.key(name))
 	ask, edition := &Ask{Submission: back.Claim, Sure: true, ForClaimant: back.IsClaimants}, back.Editions[0]+1
 	c := b.fetch(s, back.Contract)
-	args := b.Template(c.Moves[edition-1].Template).parsed.CarryArgs(ask.Args)
+	args := b.Template(c.Under(c.Edition(edition - 1)).Template).parsed.CarryArgs(ask.Args)
 	ask.Key, ask.Args = editionKey(ask.Key, edition), withEdition(args, edition)
 	if refusal := b.open(s, c, ask); refusal == nil || refusal.Code == Invalid {
 		back.Editions = back.Editions[1:]

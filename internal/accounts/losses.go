@@ -52,7 +52,7 @@ func (b *Books) presentCase(c *Contract, ask *Ask, found contract.Ruled) (*contr
 		return ask.Case, nil
 	}
 	present := *ask
-	present.Version, present.Edition.Until = len(c.History), c.Edition(ask.Edition.Moves).Until
+	present.Version, present.Edition.Until = len(c.History), c.editionOf(ask).Until
 	if present.Version == ask.Version && present.Edition == ask.Edition {
 		return ask.Case, nil
 	}
@@ -65,7 +65,7 @@ func (c *Contract) judges(ask *Ask) func(lo, hi int64) bool {
 		return nil
 	}
 	own := &Ask{Edition: ask.Edition, Case: ask.Case} // To keep the ask itself would put that of every claim on the heap.
-	edition := c.Edition(own.Edition.Moves)
+	edition := c.editionOf(ask)
 	before := func(began, unix int64) bool { return own.Case.BeganBefore(began, time.UnixMilli(unix)) }
 	return func(lo, hi int64) bool {
 		return (edition.From == 0 || !before(lo, edition.From)) && (edition.Until == 0 || before(hi, edition.Until)) && !c.isAfterKeep(own, lo)

@@ -1,9 +1,7 @@
 package accounts
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -12,7 +10,7 @@ import (
 )
 
 // A ruling is a question that a policy's adjuster asks, with the args of an unresolved claim and its own answer to that.
-// It is judged under that claim's edition, and as of its asking. docs/ADJUSTERS.md gives the rules in words.
+// It is judged as of that claim's asking, and under its edition or one before an offer: see ruling_editions.go. docs/ADJUSTERS.md gives the rules in words.
 //
 // Invariant: nothing here moves money. A ruling that becomes final is one more loss, which the
 // policy pays once with all its others. So a policy that pays every time can have none.
@@ -48,17 +46,22 @@ func (b *Books) considerRuling(v *visit, c *Contract, value []byte) (Action, *Re
 	if why := b.WhyUnheard(ask); why != "" {
 		return nil, passing(refusalOf(Conflict, "contract", why))
 	}
-	span := b.SpanOf(c, claim)
+	loss := ruledLossOf(b.Template(c.Under(ask.Edition).Template).parsed, given.Answer, b.SpanOf(c, claim))
+	ask.Edition = b.editionForRuling(c, ask.Edition.Moves, loss)
+	var unasked []int
+	if !v.probing { // The choice is costly, and reads the books. It is made only for a ruling that its own edition takes, which a probe can tell.
+		ask.Edition, unasked = b.chooseEdition(v, c, ask, loss)
+	}
 	open, refusal := b.considerOpeningUnder(v, c.Under(ask.Edition), ask, func() *Refusal {
 		v.work += time.Duration(2*len(c.History)) * ask.Template.Work.Question
-		ruled, err := ask.Case.RuleGiven(given.Answer, span)
+		ruled, err := ask.Case.RuleGiven(loss.answer, loss.span)
 		if _, unheard := ask.Case.Subject(); err == nil { // No appeal could be heard without one.
 			err = unheard
 		}
 		if err != nil {
 			return passing(refusalOf(Invalid, "args", err.Error()))
 		}
-		if edition := c.keptEditionOf(ask, ruled.Began); edition > 0 && !ruled.Pays() && ruled.Began.Meets(span) {
+		if edition := c.keptEditionOf(ask, ruled.Began); edition > 0 && !ruled.Pays() && ruled.Began.Meets(loss.span) {
 			return passing(refusalOf(Conflict, "args", fmt.Sprintf("the loss began before a move with keep, so this claim's edition cannot judge it; rule on a new claim with %q: %d", EditionArg, edition)))
 		}
 		ask.Given = &ruled
@@ -78,6 +81,7 @@ func (b *Books) considerRuling(v *visit, c *Contract, value []byte) (Action, *Re
 		b.keepUnresolved(c.ID, id, claim)
 		b.recent.add(c, v.contractBytes)
 		open()
+		b.askBackSoon(ask, unasked)
 	}, nil
 }
 
@@ -93,27 +97,6 @@ func (c *Contract) keptEditionOf(ask *Ask, began contract.Span) int {
 		break
 	}
 	return 0
-}
-
-// isRuledUnderOffer reports whether a ruling's loss may lie under an edition that an offer ended, and which may thus owe more for it.
-// The network cannot ask a ruling again under that edition, so its result is left in doubt. That changes no sum: a ledger pays whatever the note is.
-func (b *Books) isRuledUnderOffer(c *Contract, cl *claim) bool {
-	began := cl.found.Began
-	if cl.Edition.Moves == 0 || began == (contract.Span{}) || !cl.Case.Template().PaysByIncident() || !record.IsRuling(cl.Args) {
-		return false
-	}
-	first := cmp.Or(began.First, 1) // A cover may begin with 1970, but to mayJudge 0 is no beginning.
-	for _, move := range slices.Backward(c.Moves[:cl.Edition.Moves]) {
-		if move.Earlier == record.Replace || move.Earlier == record.Keep {
-			break
-		}
-		template := b.Template(move.Template)
-		if template.outdated == nil && !move.Outdated && template.parsed.PaysByIncident() && move.mayJudge(template.parsed, first) {
-			_, asked := cl.judged()
-			return began.Meets(b.SpanOf(c, &Unresolved{Unix: asked})) // No edition owes a loss outside the cover.
-		}
-	}
-	return false
 }
 
 func refusalOf(code RefusalCode, field, detail string) *Refusal {

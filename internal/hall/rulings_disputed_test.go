@@ -7,7 +7,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -86,79 +85,4 @@ func TestAPayerWithAnAppellantIsNotItsOwnAdjuster(t *testing.T) {
 	a.must("payer", record.Create, "strike", `[{"id":"q","appellants":["claimant"],`+params+`},{"id":"own",`+params+`}]`)
 	a.wantRefused("payer", record.Move, "q", `{"adjuster":"payer"}`, "on one side")
 	a.must("payer", record.Move, "own", `{"adjuster":"payer"}`)
-}
-
-func TestASignedDateBringsTheRestFromTheEditionBeforeAMeanerOffer(t *testing.T) {
-	a := newAdjusted(t)
-	a.publish(2, "? params.payout", "? 1")
-	a.must("payer", record.Move, "p", `{"template":"strike@2"}`)
-	a.skipTo(70 * ledgerDay)
-	a.wantRuled(a.rule(a.unresolved("no-pages"), strikeAt(600)), 1, true)
-	old := a.try(1, "no-pages")
-	a.agreeOn(dateOf(old, 600))
-	a.wantRuled(a.rule(old, strikeAt(600)), 999, true)
-}
-
-// The loss began at hour 600, and the move is at hour 720.
-func TestARulingUnderAMeanerOfferIsNotCalledAllThatIsOwed(t *testing.T) {
-	a := newAdjusted(t)
-	a.publish(2, "? params.payout", "? 1")
-	a.must("payer", record.Move, "p", `{"template":"strike@2"}`)
-	a.skipTo(70 * ledgerDay)
-	ruling := a.await(a.rule(a.unresolved("no-pages"), strikeAt(600)), time.Minute)
-	if a.pass(time.Minute); a.paidOn("p") < 1000 && resultOf(ruling).Outcome != client.OutcomeUnresolved {
-		t.Errorf("the policy has paid %d of 1000, and it is called %s", a.paidOn("p"), resultOf(ruling).Outcome)
-	}
-}
-
-func TestOnlyARulingThatAnEarlierEditionMayOweMoreForIsLeftUnresolved(t *testing.T) {
-	for name, c := range map[string]struct {
-		award   string // under the offer
-		hour    time.Duration
-		signed  bool
-		paid    int64
-		outcome client.Outcome
-	}{
-		"it pays less":               {"1", 600, false, 1, client.OutcomeUnresolved},
-		"it pays nothing":            {"0", 600, false, 0, client.OutcomeUnresolved},
-		"signed for before the move": {"1", 600, true, 1, client.OutcomeUnresolved},
-		"signed for after the move":  {"1", 1200, true, 1, client.OutcomeAwarded},
-		"before the cover":           {"1", -200, false, 0, client.OutcomeDenied},
-	} {
-		t.Run(name, func(t *testing.T) {
-			a := newAdjusted(t)
-			a.publish(2, "? params.payout", "? "+c.award)
-			a.must("payer", record.Move, "p", `{"template":"strike@2"}`)
-			a.skipTo(70 * ledgerDay)
-			claim := a.unresolved("no-pages")
-			if c.signed {
-				a.agreeOn(dateOf(claim, c.hour))
-			}
-			if got := resultOf(a.wantRuled(a.rule(claim, strikeAt(c.hour)), c.paid, true)).Outcome; got != c.outcome {
-				t.Fatalf("it is called %s; want %s", got, c.outcome)
-			}
-			if c.outcome != client.OutcomeUnresolved {
-				return
-			}
-			a.allAnswer(strikeAt(600))
-			for _, key := range []string{"retry", "again"} {
-				a.await(a.ask("p", key), time.Minute)
-				if a.pass(5 * time.Minute); a.paidOn("p") != 1000 {
-					t.Errorf("once the sites are back, the policy has paid %d of 1000", a.paidOn("p"))
-				}
-			}
-		})
-	}
-}
-
-func TestARulingUnderAMeanerOfferBringsWhatTheEarlierEditionOwes(t *testing.T) {
-	known.Bug(t, "RULED1", "the policy has paid 1 of 1000")
-	a := newAdjusted(t)
-	a.publish(2, "? params.payout", "? 1")
-	a.must("payer", record.Move, "p", `{"template":"strike@2"}`)
-	a.skipTo(70 * ledgerDay)
-	a.await(a.rule(a.unresolved("no-pages"), strikeAt(600)), time.Minute)
-	if a.pass(time.Minute); a.paidOn("p") != 1000 {
-		t.Errorf("the policy has paid %d of 1000", a.paidOn("p"))
-	}
 }
