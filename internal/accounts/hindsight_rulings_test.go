@@ -31,6 +31,7 @@ func (p *play) rule(loss step, misdated int) {
 // takeRuling stands in for the hall, which accepts a ruling as it is given.
 func (p *play) takeRuling(ask *accounts.Ask) {
 	p.rulings++
+	ask.IsAdjusted = true
 	p.books.Enter("p")
 	ask.Seen = p.now.Unix
 	p.stands(ask, *ask.Given)
