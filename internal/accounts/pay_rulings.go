@@ -10,7 +10,7 @@ import (
 )
 
 // A ruling is a question that a policy's adjuster asks, with the args of an unresolved claim and its own answer to that.
-// It is judged as of that claim's asking, and under its edition or one before an offer: see ruling_editions.go. docs/ADJUSTERS.md gives the rules in words.
+// It is judged as of that claim's asking, and under its edition or one before an offer: see pay_ruling_editions.go. docs/ADJUSTERS.md gives the rules in words.
 //
 // Invariant: nothing here moves money. A ruling that becomes final is one more loss, which the
 // policy pays once with all its others. So a policy that pays every time can have none.

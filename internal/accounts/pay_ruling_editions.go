@@ -55,7 +55,7 @@ func (b *Books) editionForRuling(c *Contract, moves int, loss ruledLoss) record.
 
 // chooseEdition returns the edition that gives a ruling most, of its own and those before it that offers ended. Of two that are level, it takes the later.
 // It also returns those that may judge the loss and cannot take the adjuster's answer, by the moves before each.
-func (b *Books) chooseEdition(v *visit, c *Contract, ask *Ask, loss ruledLoss) (best record.Edition, unasked []int) {
+func (b *Books) chooseEdition(v *requestState, c *Contract, ask *Ask, loss ruledLoss) (best record.Edition, unasked []int) {
 	best = ask.Edition
 	earlier := b.offeredOver(c, best.Moves, loss.dated.First)
 	if len(earlier) == 0 {
@@ -96,7 +96,7 @@ func (b *Books) offeredOver(c *Contract, moves int, began int64) (editions []int
 }
 
 // tryRuling returns a ruling's case under its edition, and what its loss is worth there. The case is nil if that edition would refuse the ruling.
-func (b *Books) tryRuling(v *visit, c *Contract, l *ledger.Ledger, ask Ask, loss ruledLoss) (_ *contract.Case, worth int64) {
+func (b *Books) tryRuling(v *requestState, c *Contract, l *ledger.Ledger, ask Ask, loss ruledLoss) (_ *contract.Case, worth int64) {
 	under := c.Under(ask.Edition)
 	template := b.Template(under.Template).parsed
 	v.work += time.Duration(len(c.History)) * (template.Work.Policy + 2*template.Work.Question)
