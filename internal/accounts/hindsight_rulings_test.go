@@ -92,12 +92,12 @@ func rulingsChangeTheTotal(t testing.TB, l life) (story string, rulings int) {
 	return contrast(ruled.paid != plain.paid, ruled, plain), ruled.rulings
 }
 
-// withMeanOffers has the payer offer a mean template at the cut, and again in each later offer. Half of all moves keep their sources.
+// withMeanOffers has the payer offer a mean template at the cut, and again in each later offer. Half of all offers keep their sources.
 func (l life) withMeanOffers() life {
 	var steps []step
 	isLate := false
 	for i, s := range l.Steps {
-		s.Stays = s.Do == "move" && s.Mirror%2 == 0
+		s.Stays = s.Do == "move" && s.Earlier == "" && s.Mirror%2 == 0 // So a keep begins an edition, whether or not an offer came before it.
 		if isLate && s.Do == "move" && s.Earlier == "" {
 			s = step{At: s.At, Do: "move", To: "mean", Mirror: s.Mirror, Stays: s.Stays}
 		}
@@ -211,5 +211,13 @@ func TestOffersShrinkNoRuling(t *testing.T) {
 	}
 	if paying < 10 {
 		t.Errorf("rulings were paid in only %d lives, which shows little", paying)
+	}
+}
+
+// The higher threshold is replaced before its time. The old edition never had the change that replaced it.
+func TestTermsThatNeverAppliedDoNotShrinkARulingUnderAnOffer(t *testing.T) {
+	l := life{Steps: []step{loss(102, 4), {At: 110, Do: "amend", Threshold: 7}, {At: 111, Do: "cut"}, {At: 114, Do: "amend", Threshold: 1}}}
+	if story, paid := offersShrinkARuling(t, l); story != "" || paid != 400 {
+		t.Errorf("it paid %d of 400\n%s", paid, story)
 	}
 }

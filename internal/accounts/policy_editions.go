@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -112,7 +113,22 @@ func (c *Contract) Under(e record.Edition) *Contract {
 	for i, params := range slices.Concat(ended.Params, ended.Later) {
 		view.History[i].Params = params
 	}
+	if e.Until == 0 || e.Until > ended.Ends() {
+		view.runOn(len(ended.Params), ended.Ends())
+	}
 	return &view
+}
+
+// runOn is for an edition that goes on past its end, as a ruling's may. It has no params for the revisions that were
+// made after its move and begin after that end. Each takes those in force just before it, and not those of a booking that it replaced.
+func (c *Contract) runOn(revisionsAtMove int, end int64) {
+	for i := revisionsAtMove; i < len(c.History); i++ {
+		if r := &c.History[i]; r.From >= end {
+			if before := max(c.follows(i, r.From), 0); !bytes.Equal(c.Params(before), c.Params(i)) {
+				r.Params = c.Params(before)
+			}
+		}
+	}
 }
 
 // within returns the part of a span that an edition judges.
