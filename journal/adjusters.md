@@ -22,6 +22,24 @@ The price is that an undated ruling is not paid beside the policy's other losses
 
 **A wrong guess.** At first each claim took exactly one ruling. But a wide ruling that is paid first is `awarded`, and then blocks an earlier, separate loss for good, since nothing is left to rule on. So a signed date now lets the claim have one more.
 
+## Which edition judges a ruled loss
+
+After an offer, the holder gets the better of two editions for an earlier loss. At first a ruling had only its claim's edition, which was [RULED1](bugs/RULED1-a-ruling-under-a-meaner-offer.md). Only the last of these options was built.
+
+| option | why not, or why |
+|---|---|
+| The old edition pays only if both sides sign a date | That was the bug: the payer need not sign |
+| The old edition judges the part of the span that lies before the move | If the adjuster has misdated a later loss, the true claim lies outside that part, and both are paid |
+| The network repeats the ruling under the old edition, as it does a claim | One ruling has two results, which the payer must both appeal. The second is left `unresolved`, since the ledger cannot tell that two wide spans are one loss |
+| The adjuster's answer is valued under every edition | An offer can change the question. A wind speed in km/h would be read as one in knots, or one port's closure as another's |
+| **One ruling, under the best of the editions that ask the same question. The claim is asked under any other** | Chosen. An offer that changes the prompt or the sources costs a second ruling. That second claim has no signed date, even if the first had one |
+
+The adjuster's date thus chooses among editions, though it does not choose the span. A loss that is misdated to before an offer can get the old edition's sum. It cannot be told from a loss that truly began then.
+At most eight earlier editions are tried when a ruling is taken, since each must be bound afresh. The claim is asked under the rest.
+
+**Wrong guesses.** The old edition has no params for the changes that came after its move. At first it went on with the last that it had, even if those had been replaced before their time. The hindsight rule `offered` found that. It now goes on with those that were in force.
+The rule `misdated` first held the total to a life in which later amendments applied, and 2 of 600 crowded lives broke it. An old edition keeps its params, so a loss that is misdated into it escapes those amendments too. That rule now leaves out changes of the payout and the threshold.
+
 ## How the hall knows that a claim was unresolved
 
 It forgets a question when that ends.

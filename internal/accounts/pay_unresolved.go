@@ -50,8 +50,20 @@ func (b *Books) LeftUnresolved(ask *Ask, found contract.Span, wasTooEarly bool) 
 	if found != (contract.Span{}) && found.First >= c.beginnings(b.Template(c.Template).parsed)(unix+1) { // It is a later loss, and not the claim's.
 		found = contract.Span{}
 	}
-	b.keepUnresolved(c.ID, ask.ID, &Unresolved{Args: markOfArgs(args), Unix: unix, Moves: ask.Edition.Moves, Found: found})
+	b.keepUnresolved(c.ID, ask.ID, &Unresolved{Args: markOfArgs(args), Unix: unix, Moves: b.claimsMoves(ask), Found: found})
 	b.schedule(b.Now.Unix+RulableFor.Milliseconds(), unresolvedChore, unresolvedName(c.ID, ask.ID))
+}
+
+// claimsMoves returns the moves before the edition that a claim was asked under. A ruling has its
+// claim's, since its own edition may have been chosen to suit an answer that the next ruling corrects.
+func (b *Books) claimsMoves(ask *Ask) int {
+	if _, ruling := record.CutAdjustment(ask.Args); ruling != nil {
+		id, _ := record.ParseQuestionID(ruling.Claim) // It was taken.
+		if claim := b.Unresolved(ask.Contract, id); claim != nil {
+			return claim.Moves
+		}
+	}
+	return ask.Edition.Moves
 }
 
 // judged returns the args that a question's template sees, and the time as of which it is judged. A ruling has its claim's.

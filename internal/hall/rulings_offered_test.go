@@ -178,3 +178,12 @@ func TestAnAppealAgainstARulingUnderAnOffer(t *testing.T) {
 		})
 	}
 }
+
+// The first ruling goes to the old edition by its wrong date, and is left unresolved beside another loss.
+func TestARulingOnARulingStartsFromTheClaimsEdition(t *testing.T) {
+	a := newAdjusted(t)
+	a.wantPaid(1, 100, 1000)
+	first := a.wantRuled(a.rule(a.claimUnderOffer("500"), strikeAt(600)), 0, true)
+	a.agreeOn(dateOf(first, 1200))
+	a.wantRuled(a.rule(first, strikeAt(1200)), 500, true)
+}

@@ -115,7 +115,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [Y20](Y20-three-watches-that-never-claimed.md): three ways in which a healthy watch never claimed what was owed
 - [Y21](Y21-a-sweep-passed-a-policy-over.md): a sweep passed over a policy, and said that it had asked it
 - [M57](M57-a-quarantine-blinds-a-watch.md): one policy's quarantine blinded the watch of its siblings
-- [RULED1](RULED1-a-ruling-under-a-meaner-offer.md): a ruling pays only a meaner edition's award for an earlier loss
+- [RULED1](RULED1-a-ruling-under-a-meaner-offer.md): a ruling paid only a meaner edition's award for an earlier loss
 - [RULED2](RULED2-five-ways-around-a-ruling.md): five ways in which an appeal or a move got around a ruling
 
 ## Overload

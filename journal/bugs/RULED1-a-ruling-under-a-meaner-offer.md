@@ -1,21 +1,25 @@
-# RULED1: a ruling pays only a meaner edition's award for an earlier loss
+# RULED1: a ruling paid only a meaner edition's award for an earlier loss
 
-**Found by** an independent test of [adjusters](../adjusters.md).
+**Fixed. Found by** an independent test of [adjusters](../adjusters.md).
 
-**How it shows.** A strike begins on day 25, and the policy would pay 1,000 for it. On day 30 the payer offers an edition that pays 1, which needs no consent.
-On day 70 the holder claims, and the sites are down. The adjuster rules that the strike began on day 25. The ruling is paid 1, though 999 more are owed.
+**How it showed.** A strike began on day 25, and the policy would pay 1,000 for it. On day 30 the payer offered an edition that pays 1, which needs no consent.
+On day 70 the holder claimed, and the sites were down. The adjuster ruled that the strike began on day 25. The ruling was paid 1, though 999 more were owed.
 
-**Cause.** A ruling is judged under its claim's edition alone. When validators find an earlier loss, the network asks that claim under the old edition too. It cannot do so with a ruling, since only the adjuster can sign one.
+**Cause.** A ruling was judged under its claim's edition alone. Nor could the holder have it judged under the old edition, unless the payer signed a date.
+A ruled loss counts for all the time up to its claim, and the old edition had no cover for the part of that time after the move.
 
-**What is fixed.** That ruling was called `awarded`, so it left the queues, and nothing told the holder of the rest.
-A ruling whose loss may lie under an edition that an offer ended now has the note `beginning_in_doubt`, and its outcome is `unresolved`. So has one that denies such a loss.
-No sum has changed. A claim whose ruling is unresolved stays on the list to retry. If the sources come back, the holder's retry is asked under the old edition too, and brings the rest.
-The editions are not compared, so the note is also given where the old one would pay no more, or has already paid.
+**Fix.** The adjuster's own date now says which editions may judge the loss, as the date that validators find does.
 
-**What is open.** The ruling itself still brings only the lesser sum. It would have to be valued under each edition that could judge its loss, and its record checked against each.
-To refuse it, as is done [after a `keep`](RULED2-five-ways-around-a-ruling.md), would leave the holder with nothing where the new edition pays nearly as much.
+- An edition that an offer ended judges such a ruling as if the offer had not been made. The loss still counts for all its time, so it is never paid beside the true claim.
+- If that edition asks the same question of the same sources, the ruling is judged under whichever edition gives more. The strike above is paid 1,000, in one result.
+- If it asks anything else, the network asks the claim under that edition. If that question ends unresolved, the adjuster rules on it too, and it is paid the difference. No date need be signed.
+- If validators replace a ruling in an appeal, or the claimant appeals one, the claim is asked under the policy's other editions too.
 
-If the sources have gone for good, claim again with `"@edition": 1`, and sign that claim's date before it is ruled on. With no signed date its loss may lie after the move, and the old edition pays nothing. So the payer can still withhold the difference.
+An earlier stopgap left every such ruling `unresolved`, with the note `beginning_in_doubt`. It has been deleted. [The page on adjusters](../adjusters.md#which-edition-judges-a-ruled-loss) has the options that were weighed.
 
-**Tests.** `TestARulingUnderAMeanerOfferIsNotCalledAllThatIsOwed` and `TestOnlyARulingThatAnEarlierEditionMayOweMoreForIsLeftUnresolved` cover the fix.
-`TestARulingUnderAMeanerOfferBringsWhatTheEarlierEditionOwes` is expected to fail.
+**The price.** Say that the strike truly began on day 50, and the adjuster wrongly dates it on day 25. It is then paid the old edition's 1,000, and not 1.
+With the sites down, that looks just the same as the story above, so no rule can pay both rightly. The payer can appeal, and a date that validators have found or both sides have signed binds the adjuster.
+
+**What has not changed.** An amendment is no offer, even if it is sent as a move. A ruling with no signed date still gets the least of the terms in its time, and is left `unresolved` if that is less. One across a `keep` is still refused.
+
+**Tests.** `TestARulingUnderAMeanerOfferBringsWhatTheEarlierEditionOwes` and the others in `internal/hall/rulings_offered_test.go`, and the hindsight rules `offered` and `misdated` in `internal/accounts`.
