@@ -200,7 +200,7 @@ func TestMisdatedRulingsChangeNoTotal(t *testing.T) {
 func TestOffersShrinkNoRuling(t *testing.T) {
 	t.Parallel()
 	paying := 0
-	for seed := range 40 {
+	for seed := range 80 {
 		story, paid := offersShrinkARuling(t, randomLife(seed))
 		if story += misdatedRulingsUnderOffersPayTwice(t, randomLife(seed)); story != "" {
 			t.Errorf("life %d:\n%s", seed, story)

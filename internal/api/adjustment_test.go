@@ -136,13 +136,9 @@ func TestAClaimIsStillToRetryIfItsRulingIsUnresolved(t *testing.T) {
 	for _, side := range []string{token, r.broker} {
 		r.run(side, new(client.Contract), "contract", "adjuster", "port", "--name", "surveyor")
 	}
-	move := client.Move{Params: []byte(`{"sites":["http://c.example","http://d.example"]}`), Earlier: "offer", Propose: true}
-	check(t, r.client().Move(t.Context(), "port", "move", move))
-	if policy, _ := r.client().Contract(t.Context(), "port"); policy.Proposed != nil {
-		check(t, r.clientWith(r.broker).Move(t.Context(), "port", "consent", move))
-	}
+	r.ruled(surveyor, r.unresolved(r.broker, "first")) // The next ruling may be about the same loss, or about another.
 	claim := r.unresolved(r.broker, "claim")
-	if ruling := r.ruled(surveyor, claim); ruling.Outcome != client.OutcomeUnresolved || ruling.Paid != 100 {
+	if ruling := r.ruled(surveyor, claim); ruling.Outcome != client.OutcomeUnresolved || ruling.Paid != 0 {
 		t.Fatalf("the ruling is %+v", ruling)
 	}
 	r.wantToRetry(r.broker, claim)
