@@ -70,7 +70,7 @@ func anchors(text string) (names []string) {
 func TestTheKnownIssuesAreTheBugsThatTestsShow(t *testing.T) {
 	_, issues, _ := strings.Cut(prose(t, "../README.md"), "\n## Known issues\n")
 	issues, _, _ = strings.Cut(issues, "\n## ")
-	ids := firstGroups(`(?m)^- (.*?): `, localLink.ReplaceAllString(issues, "]"))
+	ids := firstGroups(`(?m)^- .*\(([^()]*)\)$`, localLink.ReplaceAllString(issues, "]"))
 	listed := firstGroups(`([\w-]+)`, strings.Join(ids, " "))
 
 	var tests string

@@ -1,10 +1,38 @@
 # The journal
 
-Each page takes one problem: how we knew of it, what we tried, the numbers, what we chose, and where we guessed wrong. A page
-tells of the code as it was then; [docs/](../docs) says how it is now. Where a losing side was built, the page names a commit
-that has it. "The design" is the plan that came before the code, with its rough models and trials; it is not in this repository.
+Each page of the journal takes one problem. It says how we knew of the problem, what we tried, what each option measured, and where we guessed wrong.
+A page tells of the code as it was then, and [the documents](../README.md#choose-your-path) say how it is now. Where we built a design that lost, the page names a commit that has it.
+Bugs have [pages of their own](bugs/README.md), and the [glossary](../docs/GLOSSARY.md) explains the terms.
 
-The bugs that independent reviews reproduced have [pages of their own](bugs/README.md).
+## The ten decisions that matter most
+
+Read these in order. The first five are about getting the answer right, and the others are about getting it soon.
+Each gain is against the design just before it, and most are from one run. *The p99* is the time within which 99 of 100 questions are final.
+
+1. **[A vote is the validator's own answer, and nobody chooses who is drawn](answers-as-votes.md).** At first, validators voted yes or no on a leader's proposal, and an asker could try keys until it liked the committee.
+   A lying third could then stop 72% to 100% of the claims that it picked. It can now stop under 2%. The price was a p99 that was 14% longer.
+2. **[A small kernel decides, and the tuning code can only ask](kernel.md).** Safety used to be spread over 71 functions, among about 79 rules of tuning, and every attack on valid claims came in through one of those rules.
+   A mistake in tuning can now cost time, but it cannot change an answer.
+3. **[The form of a model's reply must not decide the answer](the-form-of-a-reply.md).** Our schema turned a real model's plain "17" into "not reported" or "disputed" on 25 of 29 pages.
+   Accepting a bare value raised that small model's right readings from 26 to 39 of 78.
+4. **[A vague report counts for what it proves](vague-reports.md).** A page that reported an event with no date used to count as silence. On real news, a capable model then got 17 of 27 questions right, and two ended in a false "No".
+   With this rule it got 24 right, and none wrong.
+5. **[Each policy owes one sum, whatever the order of its claims](one-sum.md).** We used to book money to incidents, and had to move it whenever two losses turned out to be one. That caused 30 of our 68 bugs of payment.
+   One pure function now says what all of a policy's losses are worth. On made-up earthquakes, policies with tiers are paid 0.36% less in all.
+6. **[A block's bytes travel ahead of the block](spreading-ahead.md).** A slow block gathered more bytes, which made the next block slower still. We first built [rigs that show this on one machine](closing-the-loop.md).
+   In those rigs, sending the bytes early cut a record's trip through the log from 0.41 s to 0.25 s, and from 1.72 s to 0.85 s across three regions.
+7. **[An appeal's validators are drawn before the appeal is filed](drawing-appeals-ahead.md).** Nine in ten of the slowest claims waited for an appeal. Its validators now begin to read while the appeal is on its way to the log.
+   In simulation that took 2.5 s off a p99 of 25.4 s.
+8. **[A validator reveals its vote without waiting for its own backlog](revealing-ahead.md).** A count waits for its slowest voter, and a tenth of the machines ran over a second behind.
+   In a simulation of busy machines, the p99 fell from 23.6 s to 20.2 s.
+9. **[A validator learns its model provider's pace](fitting-a-provider.md).** Our defaults fitted simulated models that answer in a second. With models that take 20 to 45 s, seven validators answered none of 47 questions.
+   They now answer all 47, with no setting changed.
+10. **[Lists and totals come from a tree of sums](lists.md).** With 2.7 million results stored, a small application's list of its ten claims took 47 s.
+    With 10 million, the first page of every list now takes under half a second.
+
+[Where the time goes](where-the-time-goes.md) follows the p99 on 400 real validators through those changes, and says what still stands in the way.
+
+The rest of this page is an index of every decision. "The design", where a page says that, is the plan that came before the code. It is not in this repository.
 
 ## Agreeing on an answer
 
