@@ -255,3 +255,14 @@ The p99 in one place is 1.6 times its limit. Before the story it is 15 to 16.5 s
 With every record checked, `loss` had no gap and no short payment. **But its p99 was 43.7 s, where the first run had 23.9 s.** Its hearings typically took 11.7 s.
 The hosts took less time from these machines, yet a validator used 1.12 cores in place of 0.94, and some of them lacked AVX-512. The two builds differ only in how rulings are paid, so we put it down to the machines. We did not run `peak` in one place on them.
 In three regions the p99 was 41.0 s, which is no better than before.
+
+## The release, beside the last one
+
+**The questions, written before the runs.** Sets of machines differ so much that no two of our figures at 400 have been a pair. On one set of 100 machines, by turns:
+
+1. What has the code gained? We run `peak` on this release, and on the last one, fe2fbafc.
+2. How far do two runs of one build differ?
+3. Does reading a divided count again, when its pages were lately clear, help or hurt among real validators? Such questions are a third of the slowest 1%, and only a simulation has run the rule both ways.
+4. What is the p99 in three regions, on machines whose p99 in one place we know?
+
+Forty validators on one machine cannot answer these. There, the two releases differ by only 0.3 s, since blocks are small and no model is full.

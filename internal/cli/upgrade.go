@@ -30,8 +30,8 @@ func upgradeCommand() *cobra.Command {
 		Long: `Upgrade converts the data of an earlier release. The network keeps its id, key and heights, and
 its applications, policies, results and open questions. Over two thirds of the validators must take part.
 
-With the old program, suspend every application, quarantine the policies that --dry-run then names,
-close every API, wait for a checkpoint, and stop every node: with kill -9, unless it is of rules 1.
+First, every operator runs "emergency close network" with the old program. Wait for a checkpoint,
+and stop every node. A network of rules 1 to 3 needs the steps in docs/reference/old-releases.md.
 Then run this with a new FOLDER that all the operators share. It refuses if anything happened after that checkpoint.
 It can be killed and run again, and leaves the old data whole. A validator that was down runs it
 later, with the same FOLDER, or one that holds a copy of another's upgrade.json.
