@@ -62,7 +62,7 @@ data is checked first, and the backup fails if that is damaged, or could not run
 			}
 			p := printerOf(cmd)
 			return p.print(map[string]any{"file": args[0], "encrypted": !unencrypted}, func() {
-				fmt.Fprintf(p.out, "Saved %s. Keep it on another machine, and destroy backups from before the last change of validators.\n", args[0])
+				fmt.Fprintf(p.out, "Saved %s. Keep it on another machine, and destroy backups from before the last change that gave out new shares.\n", args[0])
 			})
 		},
 	}, &dir)

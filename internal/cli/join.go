@@ -147,7 +147,7 @@ func (a *attendance) begin(cmd *cobra.Command, folder *founding.Folder) (outcome
 	ctx := cmd.Context()
 	_, err := control.Call[int](ctx, a.dir, control.Rules, nil)
 	if errors.Is(err, control.ErrNotRunning) {
-		return fmt.Sprintf("%s is ready for epoch %d. Its node is not running, so if that epoch has not begun, it is for another to hand the change in.", a.dir, folder.Change.Epoch), nil
+		return fmt.Sprintf("%s is ready for epoch %d. Its node is not running. If that epoch has not begun, an operator whose node is running must put the change on the log.", a.dir, folder.Change.Epoch), nil
 	}
 	if err := a.awaitNewcomers(ctx, cmd.ErrOrStderr(), folder); err != nil {
 		return "", err
@@ -181,7 +181,7 @@ func (a *attendance) awaitNewcomers(ctx context.Context, w io.Writer, folder *fo
 			return nil
 		} else if len(missing) != told {
 			told = len(missing)
-			tellMissing(w, "Before handing it in", missing)
+			tellMissing(w, "Before putting the change on the log", missing)
 		}
 		select {
 		case <-time.After(time.Second / 2):
