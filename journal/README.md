@@ -9,25 +9,25 @@ Bugs have [pages of their own](bugs/README.md), and the [glossary](../docs/GLOSS
 Read these in order. The first five are about getting the answer right, and the others are about getting it soon.
 Each gain is against the design just before it, and most are from one run. *The p99* is the time within which 99 of 100 questions are final.
 
-1. **[A vote is the validator's own answer, and nobody chooses who is drawn](answers-as-votes.md).** At first, validators voted yes or no on a leader's proposal, and an asker could try keys until it liked the committee.
+1. **[A vote is the validator's own answer, and nobody chooses who is drawn](answers-as-votes.md).** At first, validators voted yes or no on a leader's proposal, and an asker could foresee the draw, and vary its question's id until it liked the validators that would be drawn.
    A lying third could then stop 72% to 100% of the claims that it picked. It can now stop under 2%. The price was a p99 that was 14% longer.
 2. **[A small kernel decides, and the tuning code can only ask](kernel.md).** Safety used to be spread over 71 functions, among about 79 rules of tuning, and every attack on valid claims came in through one of those rules.
    A mistake in tuning can now cost time, but it cannot change an answer.
-3. **[The form of a model's reply must not decide the answer](the-form-of-a-reply.md).** Our schema turned a real model's plain "17" into "not reported" or "disputed" on 25 of 29 pages.
-   Accepting a bare value raised that small model's right readings from 26 to 39 of 78.
+3. **[The form of a model's reply must not decide the answer](the-form-of-a-reply.md).** We tried a small real model, and found that our reply schema turned a plain answer such as "17" into "not reported" or "disputed".
+   Once the schema accepted a plain value, that model read 39 of 78 test pages rightly, where it had read 26.
 4. **[A vague report counts for what it proves](vague-reports.md).** A page that reported an event with no date used to count as silence. On real news, a capable model then got 17 of 27 questions right, and two ended in a false "No".
    With this rule it got 24 right, and none wrong.
-5. **[Each policy owes one sum, whatever the order of its claims](one-sum.md).** We used to book money to incidents, and had to move it whenever two losses turned out to be one. That caused 30 of our 68 bugs of payment.
-   One pure function now says what all of a policy's losses are worth. On made-up earthquakes, policies with tiers are paid 0.36% less in all.
+5. **[Each policy owes one sum, whatever the order of its claims](one-sum.md).** We used to record each payment against one incident, such as one storm. When two incidents turned out to be one, the payments had to be moved between them. That caused 30 of our 68 bugs of payment.
+   One pure function now says what all of a policy's losses are worth. Its price is that a few holders get less than the old rule gave: on made-up earthquakes, total payments fell by 0.36%.
 6. **[A block's bytes travel ahead of the block](spreading-ahead.md).** A slow block gathered more bytes, which made the next block slower still. We first built [rigs that show this on one machine](closing-the-loop.md).
-   In those rigs, sending the bytes early cut a record's trip through the log from 0.41 s to 0.25 s, and from 1.72 s to 0.85 s across three regions.
+   In those rigs, sending the bytes early cut the time that a vote takes to get onto the shared log from 0.41 s to 0.25 s, and from 1.72 s to 0.85 s across three regions.
 7. **[An appeal's validators are drawn before the appeal is filed](drawing-appeals-ahead.md).** Nine in ten of the slowest claims waited for an appeal. Its validators now begin to read while the appeal is on its way to the log.
    In simulation that took 2.5 s off a p99 of 25.4 s.
-8. **[A validator reveals its vote without waiting for its own backlog](revealing-ahead.md).** A count waits for its slowest voter, and a tenth of the machines ran over a second behind.
+8. **[A validator opens its secret vote as soon as the log allows](revealing-ahead.md).** It used to wait until it had processed every earlier block, and a tenth of the machines ran over a second behind. Each count waited for its slowest voter.
    In a simulation of busy machines, the p99 fell from 23.6 s to 20.2 s.
 9. **[A validator learns its model provider's pace](fitting-a-provider.md).** Our defaults fitted simulated models that answer in a second. With models that take 20 to 45 s, seven validators answered none of 47 questions.
    They now answer all 47, with no setting changed.
-10. **[Lists and totals come from a tree of sums](lists.md).** With 2.7 million results stored, a small application's list of its ten claims took 47 s.
+10. **[Lists and totals use an index](lists.md).** The index counts the results of each stretch of history by owner and status, so a list skips the stretches that have nothing for it. With 2.7 million results stored, a small application's list of its ten claims took 47 s.
     With 10 million, the first page of every list now takes under half a second.
 
 [Where the time goes](where-the-time-goes.md) follows the p99 on 400 real validators through those changes, and says what still stands in the way.
