@@ -1,0 +1,57 @@
+# The outside check of rules 5
+
+This release replaced the payment rules and much of a block's path, and added many features. The [outside check](../promises/check/README.md) knew few of those features, and had never cut a node's power.
+A tester that wrote none of the product listed their promises from the documents, as [N1 to N16](../promises/PROMISES.md#the-features-of-rules-5), and taught the check to test them. [Earlier runs](outside-checks.md) have a page of their own.
+
+**It found three bugs, and all three are mended.** In no run was a result lost, changed or paid twice.
+
+| bug | row | what happened |
+|---|---|---|
+| [EARLY1](bugs/EARLY1-an-appeal-before-the-first-block.md) | `O1` | A node panicked just after a restart |
+| [WITHHELD1](bugs/WITHHELD1-withholders-prolong-a-wait.md) | `P1.ends` | Liars who withheld their votes kept claims waiting for a whole patience |
+| [CEDED1](bugs/CEDED1-a-limit-checked-on-old-state.md) | `N8` | A node that was behind showed a limited token a claim that had just left its limit |
+
+## The runs
+
+The check had 12 cores, and a default run needs 32. So each seed ran only some of the twelve networks, which the table names by their letters in `run.py`. Each had 270 s of faults, unless the table says otherwise.
+
+| commit | check | seed | networks | acknowledged | faults | outcome |
+|---|---|---|---|---|---|---|
+| b8e084f6 | as it stood | 76001 | all ten but d | 158,313 | 214 | **failed:** `O1` once on i (EARLY1), and `R23` 34 times on f (the check's fault) |
+| 484aac79 | extended | 48113 | j, k, l | 59,285 | 54 | **failed** on k: `P1.ends` 37 times (WITHHELD1), and `P8.patience` once (the check's fault) |
+| 484aac79 | extended | 90417 | a, f, g, h | 62,550 | 89 | **failed:** `N8` once on a, and once on f (CEDED1) |
+| 484aac79 | extended | 35562 | d, k, l | 45,587 | 46 | passed. That clears nothing, since it still had two of the bugs |
+
+A network's own seed is the run's plus its place among the twelve, and the bugs' pages give those.
+
+Five short runs came first, to try the new code on four or seven validators. One broke `N9`, since the check had guessed the form of a bundle's total. In another, the plans `archive` and `disks` never got a 503, and so tested nothing.
+
+## How the new checks work
+
+**Loss of power** uses the validator of `internal/node`'s own test, whose log, store and `signed` are on a disk in memory. At a signal it keeps what was synced, and none, half or all of the rest.
+A killed process would lose that whole disk, so validators run so only for one turn of the plan. Real machines were not used, because cutting their power would also stop the clients that keep the record.
+
+**Vague reports, retries, rulings and one-off questions each have a payer of their own.** The general rules assume an exact answer, and one kind of template. To teach them bounds and rulings would have loosened rules that judge every other claim.
+So these trials state what is due, and a smaller set of rules holds them to the brief's promises. The cost is that no stream, webhook or audit bundle carries their results.
+
+**Lists, totals and audit bundles are read for spans that have ended.** Such a read has only one right reply, even in the middle of a fault. The earlier check compared lists only at rest.
+
+**Taking the archive's directory away tested almost nothing at first.** Nodes went on serving old results, probably from open files or from memory. The plan now also restarts a node, and on every other turn zeroes the packs in place. One run then had 509 reads put off with 503.
+
+## Three rules of the check changed
+
+| row | why | the new rule |
+|---|---|---|
+| `R23` | It demanded that a claim on which the models divide evenly is never paid. In all 34 cases four of the five honest validators had read 55 hours, and a lazy liar had copied them. Promise P4 allows that | Such a result is allowed only during the plan `traitors`, if a liar's changed vote is in the count, every honest seat gave its own reading, and most honest validators read what passed. Three planted lies hold this |
+| `P8.patience` | A claim gave up 11.2 s after its date, with a patience of 12 s. A question is now [dated by the block after its own](drawn-before-dated.md). It had waited 12.1 s from its own block, and 12.5 s from when it was sent | The patience runs from the block that called the first hearing, if that is the question's own, and never from before the question was sent. A planted lie gives up half a second early |
+| `C3` | The self-test missed a backdated hearing in a new specimen. It was the run's first, so no earlier block bounded its date | No block may be dated before the run began. This is only stricter |
+
+The records that broke `R23` and `P8.patience` pass the new rules.
+
+## What these runs do not show
+
+- **The target load.** The busiest network took 150 claims a second, and the largest had 19 validators.
+- **What a loss of power does to statements, transcripts and webhooks,** whose files stayed on the real disk.
+- **An archive in a bucket,** or a loss of power beside an archive.
+- **The new features through the SDKs.** Only imports and audits use the command. The rest use plain HTTP.
+- **Rulings after a move, signed dates, renewals by import, and one-off questions with a choice, a number or a pinned file.**
