@@ -13,3 +13,5 @@ Found by a tester of payments.
 **Fix.** Such a move is refused. A policy that made one under rules 3 is not mended.
 
 **Test.** `TestAMoveLeavesAloneWhatEditionsShare`.
+
+**Since [one sum](../one-sum.md), the second payment is intended,** with or without a move. A final answer that puts the closure at hour 80 is believed, and that is outside the incident of 72 hours. So the move is no longer refused. `TestStories`, in `internal/rules/ledger`, holds the new total.

@@ -13,3 +13,5 @@ Found by a tester of payments.
 **Fix.** Once cover has begun, new params come only by a move with consent. Cost: that holds for a raise too.
 
 **Test.** `TestNewParamsNeedConsentOnceAPolicyThatPaysOnceHasBegun`.
+
+**Since [one sum](../one-sum.md), a new template of this kind is refused** (`TestANewTemplateWhosePaymentsDependOnTheirOrderIsRefused`). The fix above still holds for templates that were published earlier.

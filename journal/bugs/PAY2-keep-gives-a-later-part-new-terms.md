@@ -13,3 +13,5 @@ Found by a tester of payments.
 **Rejected.** The new edition could have judged it by the first version's params. But its template may award otherwise, and `keep` promises that it does not reach back.
 
 **Cost.** If the old sources are dead, the later part gets nothing. `offer` is the move for that.
+
+**Since [one sum](../one-sum.md), this payment is intended.** A later part of an incident gets the better of the first terms and its own, so the story above is paid 20,000 in all. The fix and its test are gone. `TestStories`, in `internal/rules/ledger`, holds the new total.
