@@ -21,6 +21,7 @@ The check had 12 cores, and a default run needs 32. So each seed ran only some o
 | 484aac79 | extended | 48113 | j, k, l | 59,285 | 54 | **failed** on k: `P1.ends` 37 times (WITHHELD1), and `P8.patience` once (the check's fault) |
 | 484aac79 | extended | 90417 | a, f, g, h | 62,550 | 89 | **failed:** `N8` once on a, and once on f (CEDED1) |
 | 484aac79 | extended | 35562 | d, k, l | 45,587 | 46 | passed. That clears nothing, since it still had two of the bugs |
+| 665f1d02, with the three fixes | extended | 61207 | b, c, e, i, for 150 s | 48,995 | 55 | **failed** on c: `P1.ends` 4 times and `L12.left` once (the check's fault). The run was too short for a change of validators, or for a wrong clock to be noticed |
 
 A network's own seed is the run's plus its place among the twelve, and the bugs' pages give those.
 
@@ -38,15 +39,18 @@ So these trials state what is due, and a smaller set of rules holds them to the 
 
 **Taking the archive's directory away tested almost nothing at first.** Nodes went on serving old results, probably from open files or from memory. The plan now also restarts a node, and on every other turn zeroes the packs in place. One run then had 509 reads put off with 503.
 
-## Three rules of the check changed
+## Four rules of the check changed
 
 | row | why | the new rule |
 |---|---|---|
 | `R23` | It demanded that a claim on which the models divide evenly is never paid. In all 34 cases four of the five honest validators had read 55 hours, and a lazy liar had copied them. Promise P4 allows that | Such a result is allowed only during the plan `traitors`, if a liar's changed vote is in the count, every honest seat gave its own reading, and most honest validators read what passed. Three planted lies hold this |
 | `P8.patience` | A claim gave up 11.2 s after its date, with a patience of 12 s. A question is now [dated by the block after its own](drawn-before-dated.md). It had waited 12.1 s from its own block, and 12.5 s from when it was sent | The patience runs from the block that called the first hearing, if that is the question's own, and never from before the question was sent. A planted lie gives up half a second early |
+| the wait for the last claims | On seed 61207 the check gave up after 115 s, and took its last look while 609 claims were open. One claim had used ten rounds on a story that kept changing, and the rest were queued behind it. [Its last readings are spread over its patience](../docs/reference/counting.md#reading-again), so it rested for over seven minutes. We paused the check and left the nodes running, and all 609 then ended | The check goes on waiting while such a claim rests within its patience. The claim must still end, so `P1.ends` is unchanged |
 | `C3` | The self-test missed a backdated hearing in a new specimen. It was the run's first, so no earlier block bounded its date | No block may be dated before the run began. This is only stricter |
 
 The records that broke `R23` and `P8.patience` pass the new rules.
+
+That rest is by design, but it has a cost that is easy to miss. In a contract whose claims are answered in order of submission, every later claim waits too. The resting claim also says that "the models or the sources were too slow", which is not why it waits.
 
 ## What these runs do not show
 
@@ -54,4 +58,4 @@ The records that broke `R23` and `P8.patience` pass the new rules.
 - **What a loss of power does to statements, transcripts and webhooks,** whose files stayed on the real disk.
 - **An archive in a bucket,** or a loss of power beside an archive.
 - **The new features through the SDKs.** Only imports and audits use the command. The rest use plain HTTP.
-- **Rulings after a move, signed dates, renewals by import, and one-off questions with a choice, a number or a pinned file.**
+- **Rulings after a move to other sources, signed dates, renewals by import, and one-off questions with a choice, a number or a pinned file.**

@@ -113,10 +113,12 @@ class Claims(Script):
         await asyncio.gather(*(self.ends("N5", one, award=1000) for one in retries))
         self.in_all("N5", contract, 1000)
 
-    async def unresolved_with_adjuster(self, template: str) -> tuple[dict, str, dict]:
+    async def unresolved_with_adjuster(self, template: str, offered: str = "") -> tuple[dict, str, dict]:
         """Returns an unresolved claim, its adjuster, and the body of a ruling that the port closed for 55 hours."""
         adjuster = await self.newcomer()
         contract = await self.policy("N6", template, adjuster=adjuster)
+        if offered:
+            await self.must("N6", [202], self.payer, f"/v1/contracts/{contract}/moves", {"template": offered})
         await self.tell(book.vaguely(f"from {iso(self.began)} for more than 30 hours"))
         q = await self.ends("N3", await self.claim("N3", contract), "across_threshold", paid=0, outcome="unresolved")
         await self.queued("N6", adjuster, "to_rule", q, True)
@@ -136,6 +138,12 @@ class Claims(Script):
         await self.ends("N6", again, without="adjusted", paid=500 * (hours > 100))
         await self.queued("N6", adjuster, "to_rule", q, False)
         self.in_all("N6", q["contract"], 500 + 500 * (hours > 100))
+
+    async def ruled_after_an_offer(self) -> None:
+        """The payer has offered an edition that pays half. A ruling on an earlier loss gets the old edition's sum."""
+        q, adjuster, body = await self.unresolved_with_adjuster("port", offered="port_mean")
+        await self.ends("N6", await self.post("N6", adjuster, f"/v1/contracts/{q['contract']}/questions", body), "adjusted", paid=500, outcome="awarded")
+        self.in_all("N6", q["contract"], 500)
 
     async def ruling_appealed(self, refuted: bool) -> None:
         """The payer appeals a ruling. The sites now rule its award out, or are as vague as before."""
@@ -241,6 +249,7 @@ KINDS = {
     "retried after a move": Claims.retried_after_a_move,
     "ruled, and then reported": lambda t: t.ruled(55),
     "ruled, and then reported as longer": lambda t: t.ruled(110),
+    "ruled after an offer": Claims.ruled_after_an_offer,
     "a ruling is refuted": lambda t: t.ruling_appealed(True),
     "a ruling is upheld": lambda t: t.ruling_appealed(False),
     "one-off": Claims.one_off,
