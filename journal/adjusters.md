@@ -71,3 +71,4 @@ When a ruling itself falls, its verdict has the adjuster's own date, and the one
 |---|---|
 | Two rulings that misdate one loss each way, and its true claim, in all six orders, one at a time and in flight together | Each paid the loss once |
 | The hindsight rule `ruled`: every loss that is owed is ruled on several times, misdated by up to 400 hours. 600 plain lives and 600 crowded ones | No total differed from that of the same life with no adjuster |
+| The rules `offered` and `misdated`, in which the payer offers a mean edition. With true dates and the sites gone, rulings must bring no less than with no offer, and no more than validators would find. With wrong dates, they must never be paid beside the true claim | `offered` broke in 13 of the first 5,000 plain lives. The three that were shown had the fault with replaced params, or a `keep` that the test made only in one of its plays. Once both were mended, all three rules held on 4,000 new lives of each kind, and `offered` on 15,000 more |

@@ -81,6 +81,8 @@ Those are from one run of `BenchmarkClaim` in `rules/ledger`, on a busy machine.
 | `limits`, with a fault planted that carries a deductible over a renewal | 14 of 200 lives broke it |
 | The 39 scripts of earlier bugs of payment, on real processes | 34 pass. PAY2 and PAY11 ask for totals that were changed on purpose, and PAY14 for a template that is now refused. [LEAD21](bugs/LEAD21-an-early-claim-outlives-a-lowered-payout.md) and [OLD10](bugs/OLD10-one-reading-passed-three-counts.md) show what they did before, which their pages call limits |
 | `consortium`, once, in simulated time | All 251,791 that were owed were paid, the last after 76 s, where the limit is 90 |
+| `consortium` again at 5dc833b5, in simulated time, on three seeds | All that were owed were paid, the last after 85.7, 80.6 and 74.5 s |
+| All the hindsight rules at 5dc833b5, on 1,000 new lives each and then on 3,000. Those named `watch` try a quarter as many | One life broke `invented`, with vague spans, by a fault of that rule. It compared a claim at hour 251 with one at hour 252, and a span that was still running met an amendment between them. The rule now claims at one moment in each play |
 
 ## Tests whose totals changed
 

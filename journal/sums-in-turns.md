@@ -57,3 +57,6 @@ A claim that awards nothing does not open the ledger. `BenchmarkAClaimThatAwards
 |---|---|---|
 | to settle it | 430 to 565 ns, 1 allocation of 16 bytes | 353 to 434 ns, no allocation |
 | to take its request too | 3.7 to 5.2 µs, 18 allocations, 1,688 bytes | 3.7 to 5.1 µs, 16 allocations, 1,760 bytes |
+
+It was run again at 5dc833b5, five times each by turns, on a machine with no other work. To settle took 394 to 449 ns, against 510 to 580 ns at fe2fbafc.
+With the request it took 5.9 to 6.6 µs, against 5.5 to 7.1 µs. That median is 5.5% higher, which is within the spread of the older runs.
