@@ -103,7 +103,7 @@ func (b browser) thePagesCommandVerifies() {
 	verify := exec.CommandContext(b.ctx, program, words[1:]...)
 	verify.Dir = b.TempDir()
 	b.check(os.WriteFile(filepath.Join(verify.Dir, words[2]), []byte(file), 0o600))
-	b.expectOutput(verify, 0, "so is its record")
+	b.expectOutput(verify, 0, "its record, template and terms are proved too")
 }
 
 // It halts the log, and so comes after every other story.

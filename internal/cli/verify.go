@@ -228,8 +228,8 @@ func (p proved) tell(out io.Writer, story bool) {
 		explain.Printf(out, "no result is proved: a receipt says nothing of a status or an answer")
 	}
 	if p.older {
-		explain.Printf(out, "so is its record, with its template and terms; what was counted under older rules was not worked out again, and what the file shows of each seat's vote there was not checked")
+		explain.Printf(out, "its record, template and terms are proved too; what was counted under older rules was not worked out again, and what the file shows of each seat's vote there was not checked")
 	} else if p.Record != nil {
-		explain.Printf(out, "so is its record, with its template and terms; its draws, bars, commitments, counts and windows were worked out again, and hold")
+		explain.Printf(out, "its record, template and terms are proved too; who was drawn, how the votes were counted and the time to appeal were worked out again, and follow the rules")
 	}
 }
