@@ -36,8 +36,9 @@ Each is one run, and model-labelled. Tokens are for one seat and one question, a
 | fe2fbafc | kept back | cold | 17 of 27 | 2 | 13 of 13 | 4,600 |
 | the prototype | kept back | cold | 24 of 27 | 0 | 13 of 13 | 3,755 |
 | **with [the mended form](the-form-of-a-reply.md), vague dates and periods** | **these** | **cold** | **31 of 32** | **0** | **8 of 8** | **3,690** |
+| the release, with a new reader | these | cold | 31 of 32 | 0 | 8 of 8 | 3,690 |
 
-The last reader answered all 97 prompts in one context, where a validator's model sees one at a time. No reply needed a repair, no report was missed, and none was invented on a silent page.
+Each of the last two readers answered all 97 prompts in one context, where a validator's model sees one at a time. No reply needed a repair, no report was missed, and none was invented on a silent page.
 The rules were designed with these 40 questions in view, so the score on those that are kept back is the harder test. It has not been taken again.
 
 The one miss is s13. One site dates two diagnoses to "last week", and the other to "earlier this month". That month straddles the start of cover, so the claim is unresolved where it should be denied.

@@ -266,3 +266,37 @@ In three regions the p99 was 41.0 s, which is no better than before.
 4. What is the p99 in three regions, on machines whose p99 in one place we know?
 
 Forty validators on one machine cannot answer these. There, the two releases differ by only 0.3 s, since blocks are small and no model is full.
+
+These ran in the order shown, all on seed 140401, and took 450 core-hours. The hosts took 6% to 8% of the median machine's time, and half or more of the worst machine's.
+
+| | [this release](reports/peak-400-first-140401.json), 0d281c1e | [the last release](reports/peak-400-rules-4-140401.json), fe2fbafc | [0d281c1e without the rule](reports/peak-400-no-rereading-140401.json) | [this release](reports/peak-400-seed-140401.json), ef47ba71 | [ef47ba71 in three regions](reports/peak-400-regions-140401.json) |
+|---|---|---|---|---|---|
+| **p99 wait** | **19.9 s** | **65.5 s** | 20.7 s | **19.6 s** | **28.8 s** |
+| typical wait | 11.5 s | 29.4 s | 11.6 s | 11.3 s | 15.6 s |
+| the story's p99 | 23.2 s | 64.6 s | 23.7 s | 22.1 s | 31.3 s |
+| seats a question | 17.6 | 17.0 | 18.2 | 17.6 | 17.2 |
+| pages a question | 42.9 | 44.8 | 43.6 | 43.2 | 43.3 |
+| questions that were read again | 2,431 | | 1,012 | 2,189 | 2,616 |
+| a step | 0.24 s | | 0.24 s | 0.26 s | 1.0 s |
+| the loop's gain | 0.69 | | 0.62 | 0.74 | 0.49 |
+| most memory | 2.2 GB | 8.2 GB | 2.2 GB | 2.3 GB | 2.3 GB |
+| validators whose histories were compared | 396 | 393 | none | 392 | none |
+
+1. **The code gained a factor of 3.3.** The last release's 65.5 s is close to the 63 s that it had on other machines.
+2. **Two runs differed by 0.3 s.** Their builds differ in how a ruling is valued, and in two small fixes that `peak` should not meet.
+3. **The rule on reading again stays.** Our guess was that it might be doing harm, since its questions are so slow. Without it they were outvoted instead, which took more seats and slowed the other questions. One run cannot prove a gain of 0.7 s, but it shows no loss.
+4. **Distance adds 9 s.** Our earlier figure for regions, 41 s, was as much about its machines as about distance. The slowest 1% spend 7.9 s behind earlier claims on their policies, against 2.8 s in one place.
+
+**What these runs do not show.** The one or two slowest machines had not compared their validators' histories when the others left, and so never finished. We stopped the third and the last run before any had. Each report counts a violation for every validator that was not compared. The runs of this release have no other.
+One machine of the last release's run wrote no results, which is a fault of that release's lab. We merged the other 99 with a copy of its lab that leaves the missing 1% of questions out. Its report therefore shows gaps in the order and in the payments, and proves neither.
+
+**What gives way next** is unchanged. The p99 is 16 to 17 s before the story, and 20 to 22 s in it. Eight validators are paused at any time, but 33 to 49 are drawn last in the story, since their machines are behind. Two fifths of the slowest 1% are appealed questions.
+
+## Targets that were last measured under rules 3
+
+| target | measured |
+|---|---|
+| `catastrophe`: the last payment in 90 s | 94.7 s, in [one run](reports/catastrophe-400-seed-91104.json) among 400 |
+| [`consortium`](storm.md), on 16 validators and one machine of 32 cores: the last payment in 90 s | 74 to 80 s in three runs, two with a correction and a crash. Two more were far too slow, on a machine that had much other work |
+| `large`: one replica follows it on 0.7 core | 1.8 cores |
+| [a million policies](idle-policies.md) load in 120 s | on a busy machine, 78 s from Python, up to 140 from Go and 189 from TypeScript. On five busy cores, [201 s and 338 s](bugs/KNOWN41-runs-that-did-not-finish.md) |
