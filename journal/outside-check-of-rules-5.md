@@ -43,12 +43,13 @@ So these trials state what is due, and a smaller set of rules holds them to the 
 
 | row | why | the new rule |
 |---|---|---|
-| `R23` | It demanded that a claim on which the models divide evenly is never paid. In all 34 cases four of the five honest validators had read 55 hours, and a lazy liar had copied them. Promise P4 allows that | Such a result is allowed only during the plan `traitors`, if a liar's changed vote is in the count, every honest seat gave its own reading, and most honest validators read what passed. Three planted lies hold this |
+| `R23` | It demanded that a claim on which the models divide evenly is never paid. In all 34 cases four of the five honest validators had read 55 hours, and a lazy liar had copied them. Promise P4 allows that | Such a result is allowed only during the plan `traitors`, if a liar's changed vote is in the count, every honest seat gave its own reading, and most honest validators read what passed. Four planted lies hold this |
 | `P8.patience` | A claim gave up 11.2 s after its date, with a patience of 12 s. A question is now [dated by the block after its own](drawn-before-dated.md). It had waited 12.1 s from its own block, and 12.5 s from when it was sent | The patience runs from the block that called the first hearing, if that is the question's own, and never from before the question was sent. A planted lie gives up half a second early |
-| the wait for the last claims | On seed 61207 the check gave up after 115 s, and took its last look while 609 claims were open. One claim had used ten rounds on a story that kept changing, and the rest were queued behind it. [Its last readings are spread over its patience](../docs/reference/counting.md#reading-again), so it rested for over seven minutes. We paused the check and left the nodes running, and all 609 then ended | The check goes on waiting while such a claim rests within its patience. The claim must still end, so `P1.ends` is unchanged |
+| the wait for the last claims | On seed 61207 the check gave up after 115 s, and took its last look while 609 claims were open. One claim had used ten rounds on a story that kept changing, and the rest were queued behind it. [Its last readings are spread over its patience](../docs/reference/counting.md#reading-again), so it rested for over seven minutes. We paused the check and left the nodes running, and all 609 then ended | The check goes on waiting while such a claim rests within its patience, if nothing is open on any other policy. The claim must still end, so `P1.ends` is unchanged |
 | `C3` | The self-test missed a backdated hearing in a new specimen. It was the run's first, so no earlier block bounded its date | No block may be dated before the run began. This is only stricter |
 
-The records that broke `R23` and `P8.patience` pass the new rules.
+The records that broke `R23` and `P8.patience` pass the new rules. A second model, which wrote none of these changes, found the rules for `R23` and `P8.patience` sound.
+It found the first version of the wait too loose: one resting claim excused a stall anywhere. The wait now has the condition that it proposed. No run has yet met a resting claim under that condition.
 
 That rest is by design, but it has a cost that is easy to miss. In a contract whose claims are answered in order of submission, every later claim waits too. The resting claim also says that "the models or the sources were too slow", which is not why it waits.
 
