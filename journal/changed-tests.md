@@ -28,3 +28,33 @@ The rest follow a changed signature or format, add cases, or lower a budget.
 The swarm's past failure 1105 does pass by luck. Its drain is too short, and no question hangs: see [DRAIN2](bugs/DRAIN2-a-drain-shorter-than-one-appeal.md).
 
 Nobody else has checked the four stricter tests. Each only adds to what the changed test asked.
+
+## The changes after b8e084f6
+
+A later reading, again by somebody who wrote none of them, covered these.
+
+| the change | was the old test wrong? | is the new one as strict? |
+|---|---|---|
+| The outside check's `R23` lets a divided claim pass if liars completed its bar (`swayed`) | Yes. Four of five honest seats read 55 hours, and a liar copied them. Promise 4 allows that | Yes. It needs a liar who left its own model's reading while liars were active, every honest seat on its own reading, and over half of the honest seats, where the promise asks for 40%. The planted lies for `R23` and `R23.zero` were all caught. None tried the exemption on a borderline claim, so one was added |
+| `P8.patience` counts from the block that carried a question, and not from `asked_at` | Yes. The kernel counts from that block, and the next block gives the date | It is looser by that one block, as it must be. It never counts from before the client sent the question, and a claim that is given up half a second early is caught. No document said when the patience begins, and [counting.md](../docs/reference/counting.md#a-question-is-drawn-before-it-is-dated) now does |
+| After a run, the outside check waits for a claim whose last readings are spread over its patience | Yes. It gave up after three minutes, and such a claim may rest for longer | Not at first. One resting claim excused a stall anywhere. It now excuses a wait only if every open question is on a resting claim's policy |
+| The cure of RULED1 deleted three of the hall's tests, which expected a ruling under a meaner offer to be left unresolved | They stated the rule that the cure replaced | The new tests ask for the whole sum, which is stricter, with one exception that is told below |
+| Two planted faults follow the lines that this cure changed | Their text no longer matched | Yes. Each still turns off the whole condition, and each still fails its test |
+| `TestOffersShrinkNoRuling` plays 80 lives in place of 40 | With 40, it breaks no rule, but only 9 lives pay, and it wants 10 | Yes. It still plays the first 40, and wants 10 |
+| The hindsight rule `invented` claims at one moment in all its plays | Yes. It compared a claim at hour 252 with one at hour 251, and an amendment took effect between them | Yes. The plays now differ only in what the payer invents |
+| V31's test moved to `internal/node`, and lost the checker that it had borrowed | No | No. See below |
+
+**A ruling can be called `denied` while an earlier edition still owes.** If an offer changes the prompt or the sources, and awards nothing, a ruling under it is `denied`. The deleted rule left such a ruling unresolved.
+The network then asks the claim under the earlier edition, as it does after validators' answers, and a test shows that this brings the rest. The API's test of an unresolved ruling is also narrower: that ruling was paid in part, and is now paid nothing.
+
+**V31's test had become much weaker.** The old one held every reply to about twenty promises. The moved one checked only that claims were taken and ended, and it let a claim that never ended pass as the known bug.
+It has its five policies, its changing story, its cut, its rival change and its half-signed change again. It also checks these again, and no failure of them passes as the known bug:
+
+- Every claim ends. No status goes backward, no result changes, and a key takes no second claim.
+- Every node proves the same results in the same order.
+- Every clear claim gets the right award, and the payments follow the order of positions until the cover runs out.
+- Every acknowledged appeal is heard.
+- The leaver stops with code 6, and no validator panics or is blamed for false shares.
+
+It is still narrower than the old test. It sends no batches or bad requests, and reads no lists or events. It does not check receipts, draws, counts, windows or the removal of old key shares.
+`scripts/check-promises` covers that ground, but CI runs only its self-test, which has no faults. Nobody else has checked the stricter test.

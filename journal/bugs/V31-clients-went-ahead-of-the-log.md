@@ -57,6 +57,6 @@ And since the log moved while reads were refused, a party could hear of an answe
 Three other forms were tried on that core. To yield only once, or to rest as long as the yield took, kept the log moving, but the change was not done after four minutes. With no limit on the wait, the nodes served only requests whose clients had left.
 
 **The test has moved** to `internal/node/overload_test.go`, since the checker that it borrowed was deleted. It keeps the rate, the retries, the appeals and the change of validators.
-It now uses one policy in place of five, pauses a validator where it cut one off, and checks only that the change is taken and that every claim ends in time.
-Under the race detector on one core, the earlier test had not ended after 14 minutes, and the new one failed after three, because the change was not taken in time.
-With three copies at once on six cores, the new one passed 20 runs of 20.
+Its first form there had one policy in place of five, paused a validator where the old test cut one off, and checked only that the change was taken and that every claim ended in time.
+Under the race detector on one core, the earlier test had not ended after 14 minutes, and that form failed after three, because the change was not taken in time.
+It has since got back the policies, the cut and [many of the checks](../changed-tests.md#the-changes-after-b8e084f6).
