@@ -3,7 +3,7 @@
 **The problem.** Rules 5 replaced the payment rules and much of a block's path, after most bugs had been fixed. A fix could have been lost on the way, and the upgrade had to be tried again.
 So we ran the upgrade, the scripts of earlier bugs, and the trials with real pages once more. **None of them found a regression.**
 
-The first runs were of commit b8e084f6. Some were repeated at ce0cb0bb, or at 5dc833b5, which has the fix of [RULED1](bugs/RULED1-a-ruling-under-a-meaner-offer.md).
+The first runs were of commit b8e084f6. Some were repeated at ce0cb0bb, or at 5dc833b5, which has the fix of [RULED1](bugs/RULED1-a-ruling-under-a-meaner-offer.md). The upgrade was also repeated at 21a153c0, after a later fix in the kernel.
 All used real processes and stub models. Most ran side by side on eight cores, of a machine whose load was two to three times its 32 cores. The expected results are model-labelled.
 
 ## Upgrading from fe2fbafc
@@ -15,11 +15,12 @@ All used real processes and stub models. Most ran side by side on eight cores, o
 | b8e084f6 | 3.6 s | 20.1 s | 2,007 | passed |
 | b8e084f6, with the old SDKs | 2.9 s | 16.3 s | 1,909 | passed |
 | 5dc833b5, with the old SDKs | 2.9 s | 16.2 s | 1,951 | passed |
+| 21a153c0, with the old SDKs | 2.8 s | 15.9 s | 1,838 | passed |
 
-**The SDKs of fe2fbafc** were tried in two ways, at both commits.
+**The SDKs of fe2fbafc** were tried in two ways, at all three commits.
 
 - A program in each of Go, Python and TypeScript made policies before the upgrade, had one claim paid, and left another in a window of 90 days.
-  After the upgrade, each program appealed its open claim, and got `already_paid` for a second claim on the paid loss. Each then read about 1,950 results and 3,900 events from the start, and every policy and template.
+  After the upgrade, each program appealed its open claim, and got `already_paid` for a second claim on the paid loss. Each then read over 1,800 results and 3,700 events from the start, and every policy and template.
   The Go program also amended, renewed, moved and cancelled policies. All three worked. The Python program failed once on a mistake of its own: it read a field that the old SDK does not have.
 - That release's own tests against a cluster were run on a network that `dev --upgrade-from` had upgraded. TypeScript passed 21 of 21, and Python 10 of 10. The Go SDK's tests of this kind start their own cluster with the old code, so they were not run.
 
