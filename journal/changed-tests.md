@@ -13,6 +13,22 @@ It covers the changes in the table, and every change to an existing test from ef
 | The archive's test restarts a node before it expects 503 | Yes. True answers from a cache are allowed | It no longer tried a running node that loses its archive. It does again: each reply must be 503, or as before |
 | The test of retries waits a day before both of its cases | Only for a question that names today | An award that reads the clock must again be refused on the same day |
 
+## Two later changes
+
+**The hindsight rule `invented` (4b86c907).** The rule says that losses which a payer invents never lower what a claimant is paid. One life in 3,000 broke it, with the seed 4908889651229126515: the claimant got 40 with the payer's claims, and 800 without them.
+
+The old rule was wrong, and the product was right. The true loss had a vague date, whose span ran on until the claim. An amendment that cut the payout took effect at hour 252.
+The test waits for the payer's claims to end, so the claimant asked at hour 252 in one play and at hour 251 in the other. With no invented claim, and even with no move to the payer's site, a claim at hour 252 also gets 40.
+That is what [rule 6](../docs/POLICIES.md#6-only-what-is-sure-is-paid) says: a loss that may lie under two sets of terms gets the lesser award, and the result is `unresolved`.
+
+The new rule was not as strict. It delayed both of the plays that serve as the standard, in every life, so it would have missed a sum that falls with time for any other reason. That included its second comparison, which had not failed.
+The rule now makes the comparison at one moment, with no exception, and also both of the old comparisons at their old times. The first of those is excused only if a claim was left in doubt on a span that runs on, as the second always was.
+
+**The API's test of a claim whose ruling is unresolved (94aca9bc).** It had gone from a ruling that was paid in part to one that was paid nothing, which is narrower. It now tries both, with all its old assertions.
+The part payment now comes from an amendment, and not from an offer. After an offer, the network's own claim under the old edition finds the loss before the retry does.
+
+Nobody else has checked these two stricter tests.
+
 ## Changes that were left
 
 - The index of ids may take 36 bytes a result, where it was 28. Each entry now has a tag of its request. This is a looser limit on size.

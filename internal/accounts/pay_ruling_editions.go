@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -57,7 +58,7 @@ func (b *Books) editionForRuling(c *Contract, moves int, loss ruledLoss) record.
 // It also returns those that may judge the loss and cannot take the adjuster's answer, by the moves before each.
 func (b *Books) chooseEdition(v *requestState, c *Contract, ask *Ask, loss ruledLoss) (best record.Edition, unasked []int) {
 	best = ask.Edition
-	earlier := b.offeredOver(c, best.Moves, loss.dated.First)
+	earlier := b.offeredOver(c, best.Moves, cmp.Or(loss.dated.First, loss.span.First)) // An answer with no date speaks for all its claim's time.
 	if len(earlier) == 0 {
 		return best, nil
 	}
@@ -79,6 +80,16 @@ func (b *Books) chooseEdition(v *requestState, c *Contract, ask *Ask, loss ruled
 		}
 	}
 	return best, append(unasked, earlier[tried:]...)
+}
+
+// leavesAnEditionOpen reports whether a question is a ruling whose claim has been asked under an earlier edition, which may owe more.
+// Its result must then not say that it is all that is owed. The note of a claim may expire in its ruling's appeal window, and then any move counts.
+func (b *Books) leavesAnEditionOpen(c *Contract, ask *Ask) bool {
+	if len(c.Moves) == 0 || !record.IsRuling(ask.Args) || !ask.Case.Template().PaysByIncident() {
+		return false
+	}
+	claim := b.ruledClaim(ask)
+	return claim == nil || claim.AskedBack
 }
 
 // offeredOver returns the editions before one that share with it a loss which began at some time, the latest first.

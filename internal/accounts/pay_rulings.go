@@ -77,7 +77,7 @@ func (b *Books) considerRuling(v *requestState, c *Contract, value []byte) (Acti
 		return nil, refusal
 	}
 	return func() {
-		claim.Ruling = ask.ID
+		claim.Ruling, claim.AskedBack = ask.ID, len(unasked) > 0
 		b.keepUnresolved(c.ID, id, claim)
 		b.recent.add(c, v.contractBytes)
 		open()

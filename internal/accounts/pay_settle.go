@@ -175,6 +175,9 @@ func (b *Books) settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 	if err = cmp.Or(err, b.checkDenies(c, cl)); err != nil {
 		return Settlement{Work: cl.work}, err
 	}
+	if cl.basis.Note == "" && b.leavesAnEditionOpen(c, ask) { // That changes no sum: a ledger pays whatever the note is.
+		cl.basis.Note = payout.InDoubt
+	}
 	settled, changed, err := b.payOrRefine(c, cl)
 	settled.Work += cl.work
 	if err != nil {

@@ -23,6 +23,8 @@ type Unresolved struct {
 	Found  contract.Span     // when its loss began, if a sure count or a ruling has said
 	Signed contract.Span     // the same, if both sides have
 	Ruling record.QuestionID // zero until it has had one, and again once a date has been signed
+
+	AskedBack bool // its latest ruling could not speak for some earlier edition, so the network has asked the claim there
 }
 
 func unresolvedName(policy string, id record.QuestionID) string { return policy + "\x00" + id.String() }
@@ -57,13 +59,20 @@ func (b *Books) LeftUnresolved(ask *Ask, found contract.Span, wasTooEarly bool) 
 // claimsMoves returns the moves before the edition that a claim was asked under. A ruling has its
 // claim's, since its own edition may have been chosen to suit an answer that the next ruling corrects.
 func (b *Books) claimsMoves(ask *Ask) int {
-	if _, ruling := record.CutAdjustment(ask.Args); ruling != nil {
-		id, _ := record.ParseQuestionID(ruling.Claim) // It was taken.
-		if claim := b.Unresolved(ask.Contract, id); claim != nil {
-			return claim.Moves
-		}
+	if claim := b.ruledClaim(ask); claim != nil {
+		return claim.Moves
 	}
 	return ask.Edition.Moves
+}
+
+// ruledClaim returns the note of the claim that a question rules on. It is nil if the question is no ruling, or the note has expired.
+func (b *Books) ruledClaim(ask *Ask) *Unresolved {
+	_, ruling := record.CutAdjustment(ask.Args)
+	if ruling == nil {
+		return nil
+	}
+	id, _ := record.ParseQuestionID(ruling.Claim) // It was taken.
+	return b.Unresolved(ask.Contract, id)
 }
 
 // judged returns the args that a question's template sees, and the time as of which it is judged. A ruling has its claim's.

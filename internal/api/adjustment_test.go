@@ -131,20 +131,35 @@ func TestAKeyThatMayOnlyAskRulesOnNothing(t *testing.T) {
 }
 
 func TestAClaimIsStillToRetryIfItsRulingIsUnresolved(t *testing.T) {
-	r := onALedger(t)
-	surveyor := r.enrol("surveyor")
-	for _, side := range []string{token, r.broker} {
-		r.run(side, new(client.Contract), "contract", "adjuster", "port", "--name", "surveyor")
+	for name, c := range map[string]struct {
+		before func(r retrying, surveyor string)
+		paid   int64
+	}{
+		"it is paid in part, by the lesser of two terms": {func(r retrying, _ string) {
+			r.run(token, new(client.Contract), "contract", "amend", "port", `{"payout":200}`)
+			r.idle(51 * time.Hour) // until the amendment is in force
+		}, 100},
+		"it is paid nothing, since an earlier ruling may be about the same loss": {func(r retrying, surveyor string) {
+			r.ruled(surveyor, r.unresolved(r.broker, "first"))
+		}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := onALedger(t)
+			surveyor := r.enrol("surveyor")
+			for _, side := range []string{token, r.broker} {
+				r.run(side, new(client.Contract), "contract", "adjuster", "port", "--name", "surveyor")
+			}
+			c.before(r, surveyor)
+			claim := r.unresolved(r.broker, "claim")
+			if ruling := r.ruled(surveyor, claim); ruling.Outcome != client.OutcomeUnresolved || ruling.Paid != c.paid {
+				t.Fatalf("the ruling is %+v", ruling)
+			}
+			r.wantToRetry(r.broker, claim)
+			if total, asked := r.paid(r.retry(r.broker)); total != 0 || len(asked) == 0 {
+				t.Errorf("%d retries were paid %d beside the ruling", len(asked), total)
+			}
+			// It has found a loss within the ruled time, so it is in doubt too, and takes its claim's place.
+			r.wantToRetry(r.broker, client.QuestionID("broker", client.RetryKey(claim)))
+		})
 	}
-	r.ruled(surveyor, r.unresolved(r.broker, "first")) // The next ruling may be about the same loss, or about another.
-	claim := r.unresolved(r.broker, "claim")
-	if ruling := r.ruled(surveyor, claim); ruling.Outcome != client.OutcomeUnresolved || ruling.Paid != 0 {
-		t.Fatalf("the ruling is %+v", ruling)
-	}
-	r.wantToRetry(r.broker, claim)
-	if total, asked := r.paid(r.retry(r.broker)); total != 0 || len(asked) == 0 {
-		t.Errorf("%d retries were paid %d beside the ruling", len(asked), total)
-	}
-	// It has found a loss within the ruled time, so it is in doubt too, and takes its claim's place.
-	r.wantToRetry(r.broker, client.QuestionID("broker", client.RetryKey(claim)))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -186,4 +187,73 @@ func TestARulingOnARulingStartsFromTheClaimsEdition(t *testing.T) {
 	first := a.wantRuled(a.rule(a.claimUnderOffer("500"), strikeAt(600)), 0, true)
 	a.agreeOn(dateOf(first, 1200))
 	a.wantRuled(a.rule(first, strikeAt(1200)), 500, true)
+}
+
+// The offer pays little or nothing, and the first edition is yet to say what it owes.
+func TestARulingIsNotCalledAllThatIsOwedWhileAnEarlierEditionMayOweMore(t *testing.T) {
+	prompt, sources := []string{"How long", "For how many minutes"}, []string{"b.example", "c.example"}
+	for name, c := range map[string]struct {
+		change  []string
+		award   int64 // under the offer
+		answer  string
+		outcome client.Outcome
+	}{
+		"another prompt, and nothing":  {prompt, 0, strikeAt(600), client.OutcomeUnresolved},
+		"another prompt, and less":     {prompt, 1, strikeAt(600), client.OutcomeUnresolved},
+		"other sources, and nothing":   {sources, 0, strikeAt(600), client.OutcomeUnresolved},
+		"other sources, and less":      {sources, 1, strikeAt(600), client.OutcomeUnresolved},
+		"a date across the move":       {nil, 1, strikeBetween(600, 1300), client.OutcomeUnresolved},
+		"after the offer, and nothing": {prompt, 0, strikeAt(1200), client.OutcomeDenied},
+		"after the offer, and less":    {prompt, 1, strikeAt(1200), client.OutcomeAwarded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newAdjusted(t)
+			a.offerEdition(2, append([]string{"? params.payout", fmt.Sprint("? ", c.award)}, c.change...)...)
+			a.skipTo(70 * ledgerDay)
+			ruling := a.wantRuled(a.rule(a.unresolved("no-pages"), c.answer), c.award, true)
+			sequel := a.sequelOf(ruling.ID, 1)
+			if got := resultOf(ruling).Outcome; got != c.outcome || (sequel != nil) != (got == client.OutcomeUnresolved) {
+				t.Fatalf("it is called %s, and under the first edition the claim is %s; want %s", got, ledgerTell(sequel), c.outcome)
+			} else if sequel == nil {
+				return
+			}
+			rest := a.wantRuled(a.rule(sequel, strikeAt(600)), 1000-c.award, true)
+			if got := resultOf(rest).Outcome; c.award == 0 && got != client.OutcomeAwarded { // Beside a paid ruling, it may be another loss.
+				t.Errorf("the ruling under the first edition is called %s", got)
+			}
+			a.wantRuled(a.rule(ruling, c.answer), 0, true) // The first ruling is on the adjuster's list too.
+			a.wantInAll(1000)
+		})
+	}
+}
+
+// Under the offer's prompt the adjuster finds no strike at all, and so gives no date. That does not answer the first edition's question.
+func TestARulingWithNoDateSpeaksOnlyForEditionsThatAskItsQuestion(t *testing.T) {
+	optional := []string{
+		"answer: {began: time,", "answer: {struck: bool, began: {type: time, only_if: struck},",
+		"equivalence: {", "equivalence: {struck: exact, ", "answer.hours > 48.0", "answer.struck && answer.hours > 48.0",
+	}
+	for prompt, want := range map[string]client.Outcome{"How long": client.OutcomeDenied, "For how many minutes": client.OutcomeUnresolved} {
+		t.Run(prompt, func(t *testing.T) {
+			a := newAdjusted(t, optional...)
+			a.offerEdition(2, append([]string{"How long", prompt, "? params.payout", "? 1"}, optional...)...)
+			a.skipTo(70 * ledgerDay)
+			ruling := a.wantRuled(a.rule(a.unresolved("no-pages"), `{"struck":false,"hours":0}`), 0, true)
+			if got, sequel := resultOf(ruling).Outcome, a.sequelOf(ruling.ID, 1); got != want || (sequel != nil) != (want == client.OutcomeUnresolved) {
+				t.Errorf("it is called %s, and under the first edition the claim is %s; want %s", got, ledgerTell(sequel), want)
+			}
+		})
+	}
+}
+
+func TestAClaimIsNotDeniedWhileAnEarlierEditionOwesIt(t *testing.T) {
+	known.Bug(t, "OFFER1", "it is called denied")
+	a := newAdjusted(t)
+	a.offerEdition(2, "? params.payout", "? 0")
+	a.skipTo(70 * ledgerDay)
+	a.allAnswer(strikeAt(600))
+	claim := a.await(a.ask("p", "strike"), 5*time.Minute)
+	if a.pass(5 * time.Minute); resultOf(claim).Outcome == client.OutcomeDenied {
+		t.Errorf("it is called denied, and the policy has paid %d for it", a.paidOn("p"))
+	}
 }

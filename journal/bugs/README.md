@@ -116,6 +116,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [Y21](Y21-a-sweep-passed-a-policy-over.md): a sweep passed over a policy, and said that it had asked it
 - [M57](M57-a-quarantine-blinds-a-watch.md): one policy's quarantine blinded the watch of its siblings
 - [RULED1](RULED1-a-ruling-under-a-meaner-offer.md): a ruling paid only a meaner edition's award for an earlier loss
+- [OFFER1](OFFER1-denied-while-an-earlier-edition-owes.md): a claim is called denied while an earlier edition owes it
 - [RULED2](RULED2-five-ways-around-a-ruling.md): five ways in which an appeal or a move got around a ruling
 
 ## Overload
