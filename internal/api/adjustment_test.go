@@ -137,7 +137,7 @@ func TestAClaimIsStillToRetryIfItsRulingIsUnresolved(t *testing.T) {
 	}{
 		"it is paid in part, by the lesser of two terms": {func(r retrying, _ string) {
 			r.run(token, new(client.Contract), "contract", "amend", "port", `{"payout":200}`)
-			r.idle(51 * time.Hour) // until the amendment is in force
+			r.set(0, func(*node) { r.leapt += 51 * time.Hour }) // until the amendment is in force
 		}, 100},
 		"it is paid nothing, since an earlier ruling may be about the same loss": {func(r retrying, surveyor string) {
 			r.ruled(surveyor, r.unresolved(r.broker, "first"))
