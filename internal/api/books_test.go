@@ -108,7 +108,7 @@ func TestOneBadRowStopsEveryChange(t *testing.T) {
 		"gone,2002-01-01,2002-12-31,,,,,,": "it has been cancelled",
 		"gone,2001-01-01,2001-12-31,,,,,,": "it has been cancelled",
 		"kessa,,,,,5,,,":                   "column id: it has the template port_closure",
-		"new,,,,,5,,,":                     "is missing",
+		"new,,,,,5,,,":                     "you have no policy with this id",
 	} {
 		said := n.imports(&os.Stderr, rainHeader+"BW/1,,,,,999,,,\n"+row+"\n", "--update")
 		if !strings.Contains(said, "1 of 2 rows") || !strings.Contains(said, "row 3") || !strings.Contains(said, want) {
@@ -116,6 +116,32 @@ func TestOneBadRowStopsEveryChange(t *testing.T) {
 		}
 	}
 	n.wantLife("BW/1", "create 2001-01-01 2001-12-31 100")
+}
+
+func TestAFileOfChangesIsToldWhatItLacks(t *testing.T) {
+	n := rainNetwork(t)
+	n.wantImport(rainBook, "imported 3 policies")
+	const hint = "add --update"
+	if said := n.imports(&os.Stderr, "id,cover_from,cover_until\nBW/1,2002-01-01,2002-12-31\n"); !strings.Contains(said, hint) {
+		t.Errorf("of renewals without --update, it says %q", said)
+	}
+	if said := n.imports(&os.Stderr, "id,colour\nBW/1,red\n"); strings.Contains(said, hint) {
+		t.Errorf("of a file that --update would refuse too, it says %q", said)
+	}
+	said := n.imports(&os.Stderr, "id,mm,payout,limit\nBW/01,25,150,300\n", "--update")
+	if !strings.Contains(said, "row 2: zone: is missing") || !strings.Contains(said, "you have no policy with this id") {
+		t.Errorf("of a mistyped id, it says %q", said)
+	}
+}
+
+func TestASweepSaysWhyItSkipsAPolicy(t *testing.T) {
+	n := rainNetwork(t)
+	n.wantImport(rainHeader+"old,2001-01-01,2001-06-30,Europe/Paris,25,100,300,,\n", "imported 1 policies")
+	sweep := []string{"contract", "sweep", "old", `{"day": "2001-03-01"}`, "--key", "storm", "--node", n.urls[0], "--node", n.urls[1]}
+	check(t, n.client().StartSweep(t.Context(), "old", "storm", json.RawMessage(sweep[3]))) // The command's repeat makes the next block.
+	if said := n.written(&os.Stdout, sweep...); !strings.Contains(said, "skipped: 1") || !strings.Contains(said, "ended over 30 days ago") {
+		t.Errorf("it says %q", said)
+	}
 }
 
 func TestAnUpdateIsCutIntoRequestsThatFit(t *testing.T) {

@@ -29,6 +29,8 @@ func (b *Book) Refuse(policy int, refusal string) {
 		fault = b.header.fault(fault.Row, cmp.Or(found[2], fieldOf[found[1]], found[1]), refusal[len(found[0]):])
 		if fault.Column == "" && found[1] == "metadata" { // It may have many columns.
 			fault.Column = found[1]
+		} else if param, isParam := strings.CutPrefix(found[2], "params."); fault.Column == "" && isParam { // The file has no column for it.
+			fault.Cause = param + ": " + fault.Cause
 		}
 	}
 	b.rejected = append(b.rejected, *fault)

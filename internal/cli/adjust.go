@@ -58,7 +58,12 @@ of the same sources, within an hour of it. After any failure, run it again.`,
 	flags.BoolVar(&alike, "alike", false, "also rule on the unresolved claims that asked the same")
 	flags.BoolVar(&dryRun, "dry-run", false, "list those that --alike picks, and rule on none")
 	wait.register(cmd)
-	cmd.MarkFlagsMutuallyExclusive("alike", "wait")
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if alike && flags.Changed("wait") {
+			return misused(cmd, errors.New("--alike does not wait for its rulings; leave out --wait, and follow them with tallyhall events"))
+		}
+		return nil
+	}
 	withoutTimeout(cmd)
 	return cmd
 }

@@ -2,7 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -10,6 +13,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/cli/explain"
 	"github.com/tallyhall/tallyhall/internal/node/control"
+	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -94,6 +98,8 @@ func askNode[Reply any](ctx context.Context, dir, command string, request any) (
 	reply, err := control.Call[Reply](ctx, dir, command, request)
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
+	} else if _, missing := os.Stat(filepath.Join(dir, home.SettingsFile)); errors.Is(err, control.ErrNotRunning) && errors.Is(missing, os.ErrNotExist) {
+		err = fmt.Errorf("%s is not a validator's directory, since it has no %s; on a practice network, give one such as .tallyhall/node0", dir, home.SettingsFile)
 	}
 	return reply, err
 }

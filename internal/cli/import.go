@@ -75,7 +75,7 @@ func contractImportCommand() *cobra.Command {
 
 The columns are id, cover_from, cover_until and the template's params, in any case
 and order. A list's items are parted by spaces. There may also be currency, waiting,
-watch, holder, askers, appellants, public, and any number of metadata.NAME.
+watch, holder, askers, appellants, adjuster, public, and any number of metadata.NAME.
 
 With any bad row it makes none, and names the row, the column and the cause. It never
 guesses what 01/02/2027 or 1,000 means: say that with --dates and --decimal.
@@ -121,6 +121,9 @@ func (f *importFlags) run(ctx context.Context, s session, news io.Writer, templa
 	f.format.Partial = f.update
 	b, err := f.read(name, file, parsed)
 	if err != nil {
+		if !f.update && f.readsAsChanges(file, parsed) {
+			explain.Printf(news, updateHint)
+		}
 		return err
 	}
 	job := &importJob{book: b, step: func(verb string, all int) func(int) {
@@ -143,6 +146,16 @@ func (f *importFlags) run(ctx context.Context, s session, news io.Writer, templa
 		s.mentionEndless(job.fresh)
 		s.mentionNewer(ctx, template)
 	})
+}
+
+const updateHint = "note: to amend or renew the policies that exist, add --update"
+
+// readsAsChanges reports whether a file has the columns that --update needs.
+func (f *bookFlags) readsAsChanges(file []byte, template *contract.Template) bool {
+	partial := *f
+	partial.format.Partial = true
+	_, err := partial.read("", file, template)
+	return err == nil
 }
 
 // mentionEndless is for those who have left a cell empty by mistake.
@@ -187,7 +200,7 @@ func (f *importFlags) reject(s session, news io.Writer, job *importJob) error {
 	}
 	explain.Printf(news, "%s", hint)
 	if job.clashes && !f.update {
-		explain.Printf(news, "note: to amend or renew the policies that exist, add --update")
+		explain.Printf(news, updateHint)
 	}
 	return errors.Join(rejected, s.print(job.report(), func() {}))
 }

@@ -51,7 +51,11 @@ func (j *importJob) check(ctx context.Context, c *client.Client, template string
 	refused, err := j.load.Check(ctx, j.step("checked", len(j.fresh)))
 	for _, r := range refused {
 		problem, _ := errors.AsType[*client.Problem](r.Err) // A check gives nothing else.
-		j.book.Refuse(indexOf[j.fresh[r.Row-1].ID], problem.Detail)
+		cause := problem.Detail
+		if updates && !isTaken(problem) {
+			cause += " (you have no policy with this id, so the row would make a new one)"
+		}
+		j.book.Refuse(indexOf[j.fresh[r.Row-1].ID], cause)
 		j.clashes = j.clashes || isTaken(problem)
 	}
 	return err

@@ -105,11 +105,26 @@ func setManners(program *cobra.Command) {
 // parent makes a command that only holds others.
 func parent(name, short string, children ...*cobra.Command) *cobra.Command {
 	cmd := &cobra.Command{
-		Use: name, Short: short, Args: cobra.NoArgs,
+		Use: name, Short: short, Args: namesAChild,
 		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
 	}
 	cmd.AddCommand(children...)
 	return cmd
+}
+
+// namesAChild refuses a word that is none of a parent's commands, and lists those.
+func namesAChild(cmd *cobra.Command, args []string) error {
+	err := cobra.NoArgs(cmd, args)
+	if err == nil {
+		return nil
+	}
+	var names []string
+	for _, child := range cmd.Commands() {
+		if child.IsAvailableCommand() {
+			names = append(names, child.Name())
+		}
+	}
+	return fmt.Errorf("%w; use one of: %s", err, strings.Join(names, ", "))
 }
 
 func require(cmd *cobra.Command, flags ...string) {

@@ -133,6 +133,9 @@ func sweepCommand() *cobra.Command {
 		}
 		return s.print(sweep, func() {
 			explain.Printf(s.out, "policies asked: %d, skipped: %d; each question's key is %s/POLICY", sweep.Asked, sweep.Skipped, key)
+			if sweep.Skipped > 0 {
+				explain.Printf(s.out, "a policy is skipped if its cover ended over 30 days ago, it is quarantined, or it refuses the claim; try tallyhall ask on it")
+			}
 		})
 	})
 	cmd.Flags().StringVar(&key, "key", "", "the idempotency key (default random)")

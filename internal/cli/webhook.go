@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -52,7 +53,9 @@ func webhookSetCommand() *cobra.Command {
 		Long: `Set adds a webhook or changes one. Deliveries are signed with the secret in
 $TALLYHALL_WEBHOOK_SECRET, or else with a new one. Set it at two nodes, with the
 same secret, to outlast the loss of one. While you change secrets, put the earlier
-one in $TALLYHALL_WEBHOOK_OLD_SECRET, and deliveries have both signatures.`,
+one in $TALLYHALL_WEBHOOK_OLD_SECRET, and deliveries have both signatures.
+
+Setting a webhook again replaces all of its settings, so repeat --type and --payer.`,
 		Example: "  tallyhall webhook set books https://insurer.example/hooks/tallyhall --type final,undetermined",
 		Args:    cobra.ExactArgs(2),
 	}, func(ctx context.Context, s session, node int, args []string) error {
@@ -83,12 +86,16 @@ func webhookListCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return table(s.printer, each(hooks), []string{"NAME", "URL", "THROUGH", "TROUBLE"}, func(w client.WebhookStatus) []any {
+		return table(s.printer, each(hooks), []string{"NAME", "URL", "THROUGH", "EVENTS", "TROUBLE"}, func(w client.WebhookStatus) []any {
 			trouble := ""
 			if w.Trouble != nil {
 				trouble = fmt.Sprintf("%s (%d times)", w.Trouble.Last, w.Trouble.Failures)
 			}
-			return []any{w.Name, w.URL, w.Through, trouble}
+			var types []string
+			for _, t := range w.Types {
+				types = append(types, strings.TrimPrefix(string(t), "question."))
+			}
+			return []any{w.Name, w.URL, w.Through, cmp.Or(strings.Join(types, ","), "all"), trouble}
 		})
 	})
 }

@@ -203,7 +203,9 @@ func (t teller) round(number int, r *client.Round) {
 	}
 	for _, e := range r.Evidence {
 		t.note("  %s", cmp.Or(e.URL, fmt.Sprintf("source %d", e.Source)))
-		t.note("    “%s”", e.Passage)
+		if e.Passage != "" { // Rows of data may have none.
+			t.note("    “%s”", e.Passage)
+		}
 	}
 	for _, gap := range r.Gaps {
 		t.note("  %s", gap)

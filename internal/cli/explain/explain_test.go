@@ -23,7 +23,7 @@ func ExampleStory() {
 	}}
 	first := client.Round{
 		Hearing: hearing, Decided: at(12), Proposal: &client.Proposal{Answer: long, Award: 100},
-		Evidence: []client.Evidence{{URL: "http://a.example", Passage: "shut\x1b[2J\nfinal"}},
+		Evidence: []client.Evidence{{URL: "http://a.example", Passage: "shut\x1b[2J\nfinal"}, {URL: "http://b.example/rows.csv"}},
 	}
 	hearing.Seats, hearing.Reveals = hearing.Seats[1:2], 2
 	explain.Story(os.Stdout, &client.Record{
@@ -40,6 +40,7 @@ func ExampleStory() {
 	//          v1 proposes {"hours":53}, worth 100
 	//            http://a.example
 	//              “shut [2J final”
+	//            http://b.example/rows.csv
 	//    2.0s  the count passed: 2 of the 3 who answered agree, of 4 seats called (a sure count takes 2 of 4)
 	//            agree   v1 v3  {"hours":53}
 	//            differ  v0  {"hours":12}
