@@ -78,3 +78,14 @@ Both sets below gave the same results at b8e084f6 and at 5dc833b5.
 
 - The 25 scripts that imitate faults of providers and sources, as users of other systems have reported them, all pass. Only their ports were changed.
 - The 25 invented cases of [vague reports](vague-reports.md) are all judged rightly. The first run scored 15, because its mock looked for the page's address in the old place, and crashed on every page.
+
+## Liars, messy pages and vague reports
+
+These are one simulation each, at 21a153c0, among 100 validators with 1 s to the log, on the new seed 140411. None paid a cheater.
+
+| | `cheaters` | `third` | `story` | `messy` | `stealth` | `targeted` | `wronged` | `withhold` | `extra/vague` |
+|---|---|---|---|---|---|---|---|---|---|
+| p99 wait, s | 19.4 | 25.9 | 23.6 | 25.2 | 32.3 | 28.5 | 28.4 | 30.3 | 69.7 |
+| its limits | kept | kept | kept | kept | kept | kept | kept | kept | **missed** |
+
+**`vague` left one of its 30,001 questions open when its drain ended,** which is a violation. The seeds 140412 and 140413 kept every limit. [DRAIN2](bugs/DRAIN2-a-drain-shorter-than-one-appeal.md) has what we found.

@@ -22,6 +22,9 @@ With the same patience of 94 s and a drain of 30 minutes, all 16 ended every que
 The run stops at about 136 s. The protocol lets seats finish a last try, and takes a silent one to be at work for three readings of 20 s. The drain does not allow for that.
 `TestADrainOutlastsALastTryAmongSilentLiars` is expected to fail. `TestEveryLastTryAmongSilentLiarsEnds` holds the same seeds to a drain that is 90 s longer. The past failure itself is unchanged.
 
+**The scenario `extra/vague` can show it too.** On seed 140411 among 100 validators, a claim that was asked in the last seconds was accepted, and was not final when the drain of 120 s ended. With the same patience and a drain of 600 s, every question ended, and there was no violation.
+We did not trace that claim. The slowest claims of the same run each had a site that said nothing clear, and two appeals. Their hearings took 45 to 70 s each, and the longest lived for 186 s. The scenario is unchanged, so it still misses its limit on that seed.
+
 **What should mend it.** The generator should set the patience itself, and add to the drain what the protocol allows the stages of a question. A longer drain alone lengthens the patience too. Either change loosens the limit of every random scenario, so it needs a review of its own. The checker would still hold each stage to its patience.
 
 **To tell it from a real hang,** copy the scenario, set `cluster.patience` to three quarters of the old drain, and lengthen the drain. A real fault then still shows as a violation, as [DRAIN1](DRAIN1-a-stale-excuse-doubles-the-patience.md) does.
