@@ -57,11 +57,10 @@ A later reading, again by somebody who wrote none of them, covered these.
 | The cure of RULED1 deleted three of the hall's tests, which expected a ruling under a meaner offer to be left unresolved | They stated the rule that the cure replaced | The new tests ask for the whole sum, which is stricter, with one exception that is told below |
 | Two planted faults follow the lines that this cure changed | Their text no longer matched | Yes. Each still turns off the whole condition, and each still fails its test |
 | `TestOffersShrinkNoRuling` plays 80 lives in place of 40 | With 40, it breaks no rule, but only 9 lives pay, and it wants 10 | Yes. It still plays the first 40, and wants 10 |
-| The hindsight rule `invented` claims at one moment in all its plays | Yes. It compared a claim at hour 252 with one at hour 251, and an amendment took effect between them | Yes. The plays now differ only in what the payer invents |
 | V31's test moved to `internal/node`, and lost the checker that it had borrowed | No | No. See below |
 
-**A ruling can be called `denied` while an earlier edition still owes.** If an offer changes the prompt or the sources, and awards nothing, a ruling under it is `denied`. The deleted rule left such a ruling unresolved.
-The network then asks the claim under the earlier edition, as it does after validators' answers, and a test shows that this brings the rest. The API's test of an unresolved ruling is also narrower: that ruling was paid in part, and is now paid nothing.
+**A ruling could be called `denied` while an earlier edition still owed.** That happened if an offer changed the prompt or the sources, and awarded nothing. One of the deleted tests had forbidden it, and no new test did.
+Such a ruling is now unresolved again, which `TestARulingIsNotCalledAllThatIsOwedWhileAnEarlierEditionMayOweMore` checks.
 
 **V31's test had become much weaker.** The old one held every reply to about twenty promises. The moved one checked only that claims were taken and ended, and it let a claim that never ended pass as the known bug.
 It has its five policies, its changing story, its cut, its rival change and its half-signed change again. It also checks these again, and no failure of them passes as the known bug:
@@ -73,4 +72,6 @@ It has its five policies, its changing story, its cut, its rival change and its 
 - The leaver stops with code 6, and no validator panics or is blamed for false shares.
 
 It is still narrower than the old test. It sends no batches or bad requests, and reads no lists or events. It does not check receipts, draws, counts, windows or the removal of old key shares.
-`scripts/check-promises` covers that ground, but CI runs only its self-test, which has no faults. Nobody else has checked the stricter test.
+`scripts/check-promises` covers that ground, but CI runs only its self-test, which has no faults.
+
+The stricter test passed 20 runs of 20, three at once on two cores, and two of two under the race detector. It failed when we planted a fault in the limit on payments. Nobody else has checked it.
