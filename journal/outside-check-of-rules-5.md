@@ -22,6 +22,7 @@ The check had 12 cores, and a default run needs 32. So each seed ran only some o
 | 484aac79 | extended | 90417 | a, f, g, h | 62,550 | 89 | **failed:** `N8` once on a, and once on f (CEDED1) |
 | 484aac79 | extended | 35562 | d, k, l | 45,587 | 46 | passed. That clears nothing, since it still had two of the bugs |
 | 665f1d02, with the three fixes | extended | 61207 | b, c, e, i, for 150 s | 48,995 | 55 | **failed** on c: `P1.ends` 4 times and `L12.left` once (the check's fault). The run was too short for a change of validators, or for a wrong clock to be noticed |
+| c509bc2b | extended | 72931 | b, e, k, l | 88,725 | 73 | no promise broke, but **it did not pass,** since no node noticed a wrong clock. That plan's one turn skewed two clocks of four, and a node warns only while the others go on taking blocks |
 
 A network's own seed is the run's plus its place among the twelve, and the bugs' pages give those.
 
