@@ -23,7 +23,7 @@ class Book:
     def __init__(self, seed: int, policies: int, claims: int, sites: list[str]) -> None:
         draw = random.Random(seed)
         self.hours = [draw.choice([0, 20, 53, 90]) if port else 90 for port in range(PORTS)]
-        ports = [0, *draw.choices(range(PORTS), [1 / (n + 1) for n in range(PORTS)], k=policies - 1)]
+        ports = [0, 1, *draw.choices(range(PORTS), [1 / (n + 1) for n in range(PORTS)], k=policies - 2)]
         self.ends = [date.today() + timedelta(draw.randint(30, 395)) for _ in ports]
         self.policies: list[dict[str, Any]] = []
         for n, port in enumerate(ports):
@@ -31,9 +31,10 @@ class Book:
             params = {"place": f"port{port}", "threshold_hours": draw.choice([24, 48, 72]), "payout": payout, "cover": 3 * payout, "sites": sites}
             cover = {"from": "2025-01-01T00:00:00Z", "until": f"{self.ends[n]}T00:00:00Z"}
             self.policies.append({"id": f"P/{n}", "params": params, "cover": cover, "currency": draw.choice(["EUR", "EUR", "USD"]), "adjuster": "demo"})
-        claimed = [int(policies * draw.random() ** 3) for _ in range(claims)]
+        claimed = [1, *(int(policies * draw.random() ** 3) for _ in range(claims - 1))]
         self.claims = [{"contract": f"P/{n}", "key": f"claim-{i}", "args": {}} for i, n in enumerate(claimed)]
         self.unresolved = sum(is_silent(ports[n]) for n in claimed)
+        self.alike = [claim["key"] for claim, n in zip(self.claims, claimed) if ports[n] == 1]  # on the busiest silent port
 
     def stories(self) -> Iterator[list[str]]:
         for port, hours in enumerate(self.hours):

@@ -55,6 +55,7 @@ drive(
         "to-rule": lambda: lines(",final,", "questions", "--to-rule", "--csv"),
         "retry": lambda: greatest("questions", "retry", unresolved()),
         "retry-all": lambda: greatest("questions", "retry"),
+        "alike-dry": lambda: len(json.loads(run("adjust", unresolved(), json.dumps(RULING), "--alike", "--dry-run", "--json"))["ruled"]),
         "rule": lambda: bool(run("adjust", unresolved(), json.dumps(RULING))),
         "timesheet": lambda: lines(",", "validators", "--csv") - 1,
         "bills": lambda: lines("demo", "bills", "--dir", ".tallyhall/node0", "--csv"),

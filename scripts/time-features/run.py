@@ -52,6 +52,8 @@ class Lane:
 
     def time(self, feature: str, want: int, needed: bool = False) -> None:
         """Times a feature, and checks how many things it handled. If later steps need it and this interface lacks it, HTTP does it."""
+        if self.options.only and feature not in self.options.only.split(","):
+            return
         try:
             done = self.run(*DRIVERS[self.interface], feature, timeout=self.options.timeout)
         except subprocess.TimeoutExpired:
@@ -86,14 +88,16 @@ class Lane:
             self.time("claim", 1)
             self.time("batch", claims, needed=True)
             self.times["settle"] = f"{self.settle(node):.1f}"
-            (self.folder / "result.json").write_text(json.dumps(node.call("/v1/questions/" + inputs.first_id(node.call, "paid=true"))))
+            paid = inputs.first_id(node.call, "paid=true")
+            (self.folder / "result.json").write_text(json.dumps(node.call(f"/v1/questions/{paid}")))
             for feature in ("stream", "questions", "totals", "audit", "audit-check"):
                 self.time(feature, claims + 2)
             for feature in ("verify", "export"):
                 self.time(feature, 1)
             for feature in ("to-retry", "to-rule"):
                 self.time(feature, book.unresolved)
-            (self.folder / "unresolved").write_text(inputs.first_id(node.call, "to_rule=true"))
+            (self.folder / "unresolved").write_text(inputs.first_id(node.call, f"key={book.alike[0]}"))
+            self.time("alike-dry", len(book.alike))
             self.time("retry", 1)
             self.time("retry-all", book.unresolved - 1)
             self.settle(node)
@@ -117,6 +121,7 @@ def main() -> None:
     parser.add_argument("lanes", nargs="*", default=list(DRIVERS), help="some interfaces, or backtest")
     parser.add_argument("--policies", type=int, default=100)
     parser.add_argument("--claims", type=int, default=100)
+    parser.add_argument("--only", help="some features, such as import,amend")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--timeout", type=int, default=300, help="seconds, for each feature")
     parser.add_argument("--port", type=int, default=17200, help="the first of ten for each lane")
