@@ -32,7 +32,7 @@ func (s session) adjustAlike(ctx context.Context, id string, answer json.RawMess
 		return err
 	}
 	all, rows := make([]ruled, len(claims)), make([]client.Row, len(claims))
-	err = eachTogether(ctx, len(claims), func(ctx context.Context, i int) (err error) {
+	err = s.eachTogether(ctx, len(claims), func(ctx context.Context, i int) (err error) {
 		rows[i], err = s.RulingRow(ctx, claims[i], answer)
 		all[i], rows[i].Statement = ruled{RulingOf: claims[i].ID, Contract: claims[i].Contract}, reason
 		return err
@@ -93,7 +93,7 @@ func (s session) alike(ctx context.Context, id string) ([]*client.Question, erro
 		}
 	}
 	others := make([]*client.Question, len(ids))
-	err = eachTogether(ctx, len(ids), func(ctx context.Context, i int) error { // A list is one node's word, and a liar must not choose what is signed.
+	err = s.eachTogether(ctx, len(ids), func(ctx context.Context, i int) error { // A list is one node's word, and a liar must not choose what is signed.
 		q, own, err := policies.subjectOf(ctx, ids[i])
 		if err == nil && own == subject && q.RulingOf() == "" && q.AskedAt.Sub(first.AskedAt).Abs() <= alikeWithin {
 			others[i] = q

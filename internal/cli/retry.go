@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/cli/explain"
@@ -79,7 +78,7 @@ func (s session) toRetry(ctx context.Context, filter client.Filter, ids []string
 
 func (s session) planRetries(ctx context.Context, ids []string) ([]retry, error) {
 	plans := make([][]retry, len(ids))
-	err := eachTogether(ctx, len(ids), func(ctx context.Context, i int) error {
+	err := s.eachTogether(ctx, len(ids), func(ctx context.Context, i int) error {
 		rows, err := s.PlanRetry(ctx, ids[i])
 		if problem, isRefused := errors.AsType[*client.Problem](err); isRefused && problem.Code == client.CodeConflict {
 			q, err := s.Get(ctx, ids[i])
@@ -96,17 +95,6 @@ func (s session) planRetries(ctx context.Context, ids []string) ([]retry, error)
 		return nil
 	})
 	return slices.Concat(plans...), err
-}
-
-// eachTogether does so many reads, some at a time, and stops at the first error. Each waits for the log, and those that wait together share that.
-func eachTogether(ctx context.Context, n int, read func(ctx context.Context, i int) error) error {
-	const together = 64
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(together)
-	for i := range n {
-		group.Go(func() error { return read(ctx, i) })
-	}
-	return group.Wait()
 }
 
 // askRetries asks each claim's main retry, or else those under earlier editions, and gives each its id or its refusal.
