@@ -10,6 +10,8 @@ import { generateKey, templateDigest } from "./signing.js";
 import type * as api from "./types.js";
 import type { CallOptions } from "./types.js";
 
+const changesAtOnce = 8; // Each waits some blocks for its receipt.
+
 const allScopes: api.Key["scopes"] = ["read", "ask", "appeal", "manage"];
 
 function joined(pages: api.ChangeCheck[]): api.ChangeCheck {
@@ -142,13 +144,12 @@ export class Office {
     const found = joined(pages);
     const [bad] = found.refused;
     if (bad && !options?.skipRefused) throw new RefusedError(bad.problem);
-    for (const page of pages) {
-      const contracts = [...page.changed, ...page.proposed];
-      if (contracts.length === 0) continue;
+    const lots = pages.map((page) => [...page.changed, ...page.proposed]).filter((ids) => ids.length > 0);
+    await eachLot(lots, changesAtOnce, signal, async (contracts, signal) => {
       const body = json({ ...change, contracts });
       const draft = { kind: "change_all", key: crypto.randomUUID(), body } as const;
       await this.#session.acknowledge(draft, { path: "/v1/changes", body }, { signal });
-    }
+    });
     return found;
   }
 

@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { Tallyhall } from "../src/index.js";
+import { Session } from "../src/session.js";
 
 const publicKey = bls12_381.shortSignatures.keygen().publicKey.toHex();
 
@@ -66,6 +68,23 @@ test("a book's first lot goes alone, since the link may be slow", async () => {
 test("a change of many ignores no list of ids", async () => {
   const hall = client(() => Response.json({ changed: [], proposed: [], refused: [], unchanged: 0 }));
   await assert.rejects(hall.changeAll({ contracts: ["p"], filter: { template: "t" }, cancel: {} }), TypeError);
+});
+
+test("the pages of a change wait for their receipts together", async (t) => {
+  t.mock.timers.enable({ apis: ["Date"] }); // So every receipt is quick.
+  let [pages, sent, open, most] = [0, 0, 0, 0];
+  t.mock.method(Session.prototype, "acknowledge", async () => {
+    most = Math.max(most, ++open);
+    await setImmediate();
+    open--;
+    sent++;
+  });
+  const hall = client(() => {
+    const page = { changed: [`p-${++pages}`], proposed: [], refused: [], unchanged: 0 };
+    return Response.json(pages < 30 ? { ...page, next: "more" } : page);
+  });
+  await hall.changeAll({ filter: { template: "t" }, cancel: {} });
+  assert.deepEqual({ sent, most }, { sent: 30, most: 8 });
 });
 
 test("a reply is bounded by its route", async () => {
