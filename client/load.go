@@ -71,7 +71,7 @@ func (c *Client) Create(ctx context.Context, template string, policies ...Policy
 	var refused []*RowError
 	lots, err := pack(policies)
 	if err == nil {
-		refused, lots, err = c.checkLots(ctx, template, policies, lots, quietly)
+		refused, lots, err = c.checkLots(ctx, template, policies, lots, nil)
 	}
 	if len(refused) > 0 {
 		err = refused[0]
@@ -79,7 +79,7 @@ func (c *Client) Create(ctx context.Context, template string, policies ...Policy
 	if err != nil {
 		return &LoadError{Refused: refused, Err: err, of: len(policies)}
 	}
-	return c.loadLots(ctx, template, policies, lots, quietly)
+	return c.loadLots(ctx, template, policies, lots, nil)
 }
 
 // A Load is [Client.Create] in two steps, each of which tells how many more policies it has dealt with. It may tell that concurrently.
@@ -110,7 +110,11 @@ func (l *Load) Make(ctx context.Context, progress func(more int)) error {
 	return l.client.loadLots(ctx, l.template, l.policies, l.lots, progress)
 }
 
-func quietly(int) {}
+func tell(progress func(more int), more int) {
+	if progress != nil {
+		progress(more)
+	}
+}
 
 // CheckPolicies returns why each policy would be refused that would be, as over a third of the nodes report it. It makes none.
 func (c *Client) CheckPolicies(ctx context.Context, template string, policies []Policy) (refused []*RowError, _ error) {
@@ -118,7 +122,7 @@ func (c *Client) CheckPolicies(ctx context.Context, template string, policies []
 	if err != nil {
 		return nil, err
 	}
-	refused, _, err = c.checkLots(ctx, template, policies, lots, quietly)
+	refused, _, err = c.checkLots(ctx, template, policies, lots, nil)
 	return refused, err
 }
 
@@ -141,7 +145,7 @@ func (c *Client) checkLots(ctx context.Context, template string, policies []Poli
 		for _, r := range found.Refused {
 			problems[l.first+r.Index] = l.place(&r.Problem)
 		}
-		progress(len(l.items))
+		tell(progress, len(l.items))
 		return nil
 	})
 	if err != nil {
@@ -184,7 +188,7 @@ func (c *Client) load(ctx context.Context, template string, policies []Policy) e
 	if err != nil {
 		return &LoadError{Err: err, of: len(policies)}
 	}
-	return c.loadLots(ctx, template, policies, lots, quietly)
+	return c.loadLots(ctx, template, policies, lots, nil)
 }
 
 func (c *Client) loadLots(ctx context.Context, template string, policies []Policy, lots []*lot, progress func(int)) error {
@@ -193,7 +197,7 @@ func (c *Client) loadLots(ctx context.Context, template string, policies []Polic
 		err := c.acknowledge(ctx, r, "/v1/templates/"+url.PathEscape(template)+"/contracts", l.body())
 		l.made, l.inDoubt = err == nil, err != nil && !RefusedForGood(err)
 		if l.made {
-			progress(len(l.items))
+			tell(progress, len(l.items))
 		}
 		return l.place(err)
 	})

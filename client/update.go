@@ -25,7 +25,7 @@ type Update struct {
 }
 
 // CheckUpdate changes nothing. Over a third of the nodes must agree on what each row would do.
-// It tells progress how many more rows it has checked, and may do so concurrently.
+// It tells progress, unless that is nil, how many more rows it has checked, and may do so concurrently.
 func (c *Client) CheckUpdate(ctx context.Context, template string, rows []Policy, progress func(more int)) (*Update, error) {
 	u := &Update{client: c, template: template}
 	lots, err := packWithin(rows, record.MaxPolicies-len(u.body(new(lot))), rowsInALot)
@@ -40,7 +40,7 @@ func (c *Client) CheckUpdate(ctx context.Context, template string, rows []Policy
 		if err != nil {
 			return err
 		}
-		progress(len(l.items))
+		tell(progress, len(l.items))
 		mu.Lock()
 		defer mu.Unlock()
 		u.add(found, l, rows[l.first:])
@@ -78,7 +78,7 @@ func (u *Update) Make(ctx context.Context, progress func(more int)) error {
 		body := u.body(l)
 		err := u.client.acknowledge(ctx, record.Request{Kind: record.ChangeAll, Key: rand.Text(), Body: body}, "/v1/changes", body)
 		if err == nil {
-			progress(len(l.items))
+			tell(progress, len(l.items))
 		}
 		return err
 	})

@@ -129,12 +129,12 @@ func TestAnUpdateIsCutIntoRequestsThatFit(t *testing.T) {
 			rows[i].Params = fmt.Appendf(nil, `{"payout":%d}`, 100+i)
 		}
 		for _, want := range []int{len(rows) - 1, 0} {
-			u, err := n.client().CheckUpdate(t.Context(), "port_closure", rows, func(int) {})
+			u, err := n.client().CheckUpdate(t.Context(), "port_closure", rows, nil)
 			check(t, err)
 			if len(u.Changed) != want || u.Unchanged != len(rows)-want {
 				t.Fatalf("%d would change and %d would not, want %d changes", len(u.Changed), u.Unchanged, want)
 			}
-			check(t, u.Make(t.Context(), func(int) {}))
+			check(t, u.Make(t.Context(), nil))
 		}
 		n.expect(1, "GET /v1/contracts/many-1099", "", 200, `"payout":1199`)
 	})
