@@ -53,16 +53,22 @@ By its page, that upgrade from rules 3 still has every operator run `kill -9` wi
 | `bills --dir .tallyhall` said that the node was not running. | It says that the folder is not a validator's. |
 | `statements ID` did not mention `show`. | Every group of commands lists its commands after a wrong word. |
 | `explain` printed empty quotation marks for a row of data, and the help of `import` left out the column `adjuster`. | Both are mended. |
+| A claim with a limited token got 503, and was told that it might yet be taken. | It gets 403 `insufficient_scope`, as explained below. |
+| An import of one row said "imported 1 policies". | It says "1 policy". |
 | BOOKS.md did not say that a booked renewal bars amending the running period, that the names of metadata are put in lower case, or that a back-test on news counts each quiet day as unresolved. | It says so. |
 
 We could have had `webhook set` keep the old types when `--type` is left out. We did not, because programs already rely on a second `set` replacing them.
 
+The limited token got 503 because a node refused the key before it verified the signature, and a node promises nothing about a write that it has not verified. The node now verifies the signature first. A signed batch from any token without the scope `ask` got the same 503, and each of its rows now gets 403.
+The reply is still 503 if the token expires before the signature does, which with an SDK means in about the token's last five minutes. An expired key can be added again with no limit, so that write could still be taken.
+We could have left the refusal to the log, as for a `read` token. We did not, because a limited token can put nothing on the log today. `TestASignedClaimOfALimitedTokenIsRefusedForGood` shows the cure.
+
 ## What we left
 
 - **A claim and its retry are both on the adjuster's list.** `--alike` ruled on both. Nothing was paid twice, but the second ruling ended `unresolved`, and came onto the list itself.
-  The command could rule once for each policy, but a second run would then pick the other claim. The cure belongs in the rule for that list. ADJUSTERS.md now describes this.
-- **The running period cannot be amended once its renewal is booked.** An insurer that renews two months ahead will meet this. It is a rule of the policy's history.
-- **A back-test on news drowns its real doubts.** Of 36,550 claims, 35,890 were unresolved only because nothing was reported. Another 240 were said to be "withdrawn or disputed", where the article dated the event after the day that was asked about.
+  This is an open bug, [RULED3](bugs/RULED3-a-claim-and-its-retry-both-await-a-ruling.md). Its page says why the two small cures are not enough.
+- **The running period cannot be amended once its renewal is booked.** An insurer that renews two months ahead will meet this. It is a deliberate rule and no bug: POLICIES.md and BOOKS.md state it, and the outside check tests it as `Z29`.
+- **A back-test on news drowns its real doubts.** Of 36,550 claims, 35,890 were unresolved only because nothing was reported. That is no bug: a real claim on such a day is unresolved too, since silence is not a denial. BOOKS.md says so, and the command lists each cause apart.
+  Another 240 were said to be "withdrawn or disputed", where the article dated the event after the day that was asked about. We did not trace that wording.
 - **A repeated import says "imported 5000 policies",** although it made none. With `--update`, the command counts them as unchanged.
-- **A claim with a limited token gets 503,** and is told that it may yet be taken, although that token can never claim.
 - **The TypeScript README does not show how to make a contract.** The command did that.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // facts are those of a closure that pays, and that began long before the one which the sites report.
@@ -114,6 +115,27 @@ func TestOneAnswerRulesOnEveryClaimThatAskedTheSame(t *testing.T) {
 	}
 	r.runUntil(report.Ruled[1].ID, certificate.Final)
 	r.expect(0, "GET /v1/questions/totals?contract=two", "", 200, `"paid":100`)
+}
+
+func TestOneAnswerClearsAClaimAndItsRetryFromTheAdjustersList(t *testing.T) {
+	known.Bug(t, "RULED3", "the adjuster's list still has")
+	r := onALedger(t)
+	surveyor := r.enrol("surveyor")
+	for _, side := range []string{token, r.broker} {
+		r.run(side, new(client.Contract), "contract", "adjuster", "port", "--name", "surveyor")
+	}
+	claim := r.unresolved(r.broker, "claim")
+	r.say(vague)
+	r.paid(r.retry(r.broker))
+	var report struct{ Ruled []struct{ ID string } }
+	r.run(surveyor, &report, "adjust", claim, facts, "--alike")
+	for _, ruling := range report.Ruled {
+		r.runUntil(ruling.ID, certificate.Final)
+	}
+	r.expect(0, "GET /v1/questions/totals?contract=port", "", 200, `"paid":100`)
+	if left := ids(t, r.clientWith(surveyor).Questions(t.Context(), client.Filter{ToRule: true})); len(left) > 0 && !t.Failed() {
+		t.Errorf("after %d rulings on one loss, the adjuster's list still has %v", len(report.Ruled), left)
+	}
 }
 
 func TestAKeyThatMayOnlyAskRulesOnNothing(t *testing.T) {

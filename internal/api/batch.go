@@ -79,10 +79,14 @@ func (in *batchInput) credentials() (Credentials, error) {
 func (s *server) askBatch(ctx context.Context, in *batchInput) (*client.BatchReply, error) {
 	rows := in.Body.Questions
 	from, malformed := in.credentials()
-	_, unknown := s.identify(ctx, from, from.Authorization == "" && from.App != "", record.ScopeAsk)
+	signed := slices.ContainsFunc(rows, rawRow.signed) || mayBeSignature(from.Signature)
+	who, unknown := s.identify(ctx, from, from.Authorization == "" && from.App != "", record.ScopeAsk)
+	if signed && signerLacksScope(who, unknown) {
+		unknown = nil // Each row is refused once its signature is verified.
+	}
 	if err := cmp.Or(unknown, malformed); err != nil {
 		refusal := asProblem(err)
-		refusal.final = !slices.ContainsFunc(rows, rawRow.signed) && !mayBeSignature(from.Signature)
+		refusal.final = !signed
 		return nil, refusal
 	} else if len(rows) == 0 || len(rows) > client.MaxBatch {
 		return nil, refuse(http.StatusUnprocessableEntity, "body.questions", "there are %d; send from 1 to %d", len(rows), client.MaxBatch)

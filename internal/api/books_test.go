@@ -85,8 +85,8 @@ func TestOneFileCreatesAmendsAndRenewsABook(t *testing.T) {
 	n.wantLife("BW/1", "create 2001-01-01 2001-12-31 100")
 	n.wantImport(next, "imported 4 policies"+effects, "--update")
 	n.wantImport(next, "imported 4 policies 0 new 0 amended 0 renewed 4 unchanged", "--update")
-	n.wantImport("id,cover_from,payout\nBW/2,2002-06-15,70\n", "imported 1 policies 0 new 1 amended", "--update")
-	n.wantImport("id,cover_until\nBW/3,2002-03-31\n", "imported 1 policies 0 new 1 amended", "--update")
+	n.wantImport("id,cover_from,payout\nBW/2,2002-06-15,70\n", "imported 1 policy 0 new 1 amended", "--update")
+	n.wantImport("id,cover_until\nBW/3,2002-03-31\n", "imported 1 policy 0 new 1 amended", "--update")
 
 	n.wantLife("BW/1", "create 2001-01-01 2001-12-31 100, renew 2002-01-01 2002-12-31 120")
 	n.wantLife("BW/2", "create 2001-06-15 2002-06-14 100, renew 2002-06-15 2003-06-14 100, amend 2002-06-15 2003-06-14 70")
@@ -136,7 +136,7 @@ func TestAFileOfChangesIsToldWhatItLacks(t *testing.T) {
 
 func TestASweepSaysWhyItSkipsAPolicy(t *testing.T) {
 	n := rainNetwork(t)
-	n.wantImport(rainHeader+"old,2001-01-01,2001-06-30,Europe/Paris,25,100,300,,\n", "imported 1 policies")
+	n.wantImport(rainHeader+"old,2001-01-01,2001-06-30,Europe/Paris,25,100,300,,\n", "imported 1 policy")
 	sweep := []string{"contract", "sweep", "old", `{"day": "2001-03-01"}`, "--key", "storm", "--node", n.urls[0], "--node", n.urls[1]}
 	check(t, n.client().StartSweep(t.Context(), "old", "storm", json.RawMessage(sweep[3]))) // The command's repeat makes the next block.
 	if said := n.written(&os.Stdout, sweep...); !strings.Contains(said, "skipped: 1") || !strings.Contains(said, "ended over 30 days ago") {

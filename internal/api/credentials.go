@@ -117,6 +117,21 @@ func (s *server) identify(ctx context.Context, from Credentials, signed bool, ne
 	return who, nil
 }
 
+// identifyWriter is identify for a write, whose scopes are the books' to judge. If a key with a limit
+// has signed the write, the refusal is returned apart, to be told once the signature is verified.
+func (s *server) identifyWriter(ctx context.Context, from Credentials) (who identity, beyond *problem, err error) {
+	who, err = s.identify(ctx, from, from.Signature != "", 0)
+	if signerLacksScope(who, err) {
+		return who, asProblem(err), nil
+	}
+	return who, nil, err
+}
+
+// signerLacksScope reports whether identify has refused a signer, and not a bearer, for its key's scopes or limit.
+func signerLacksScope(who identity, err error) bool {
+	return err != nil && who.secret == nil && asProblem(err).Code == client.CodeInsufficientScope
+}
+
 // liveKey finds a key that may sign for app now. No public key stands for its oldest.
 func liveKey(h *hall.Hall, app string, public ed25519.PublicKey) (key record.Key, live bool) {
 	key, live = h.Books().Key(app, record.KeyIDOf(public))
@@ -141,7 +156,7 @@ func (s *server) authenticate(ctx context.Context, from Credentials, r *record.R
 
 // authenticateLetter also puts the hash of the words in the request. The field is where they came from.
 func (s *server) authenticateSubmission(ctx context.Context, from Credentials, l *submission, field, words, salt string) error {
-	who, err := s.identify(ctx, from, from.Signature != "", 0) // What a write needs is the books' to say.
+	who, beyond, err := s.identifyWriter(ctx, from)
 	if err != nil {
 		return err
 	}
@@ -172,6 +187,10 @@ func (s *server) authenticateSubmission(ctx context.Context, from Credentials, l
 		if left := time.Until(time.UnixMilli(l.Until)); left <= 0 || left > 2*record.SignatureLife && l.Until > s.latestExpiry() {
 			return unauthorised("header."+client.HeaderUntil, "it must be within the next %s by this node's time; check your clock, and sign again", 2*record.SignatureLife)
 		}
+	}
+	if beyond != nil { // A key's limit never changes, but a key that has expired may be added again with none.
+		beyond.final = who.key.Expires == 0 || l.Until <= who.key.Expires
+		return beyond
 	}
 	visitOf(ctx).note(who)
 	if refusal := outOfBounds(l.Request); refusal != nil {

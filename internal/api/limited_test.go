@@ -118,6 +118,45 @@ func testEveryRouteHeedsATokensLimit(t *testing.T) {
 	}
 }
 
+// The SDKs sign for themselves, so a node must verify the signature before it can say that the write will never be taken.
+func TestASignedClaimOfALimitedTokenIsRefusedForGood(t *testing.T) {
+	virtual.Test(t, testASignedClaimOfALimitedTokenIsRefusedForGood)
+}
+
+func testASignedClaimOfALimitedTokenIsRefusedForGood(t *testing.T) {
+	n, ctx := newTreaty(t), t.Context()
+	brief, _, err := n.client().NewLimitedToken(ctx, "brief", client.Limit{Prefix: "re-"}, time.Now().Add(record.SignatureLife/2))
+	check(t, err)
+	c, blocks := n.clientWith(n.token), len(n.log)
+	refusals := map[string]error{}
+	_, refusals["a claim"] = c.Ask(ctx, ceded, "new", nil)
+	_, refusals["a copy of the payer's claim"] = c.Ask(ctx, "secret-prefix", "secret-prefix-accepted", nil, client.WithStatement("secret words"))
+	_, refusals["a template"] = c.Publish(ctx, template)
+	_, refusals["a one-off question"] = c.AskOneOff(ctx, "one-off", client.OneOff{Question: "Is the port closed?", Sources: []string{"https://port.example/"}, Answer: "bool"})
+	_, rows, err := c.AskAll(ctx, []client.Row{{Contract: ceded, Key: "row"}})
+	if refusals["a batch"] = err; len(rows) == 1 {
+		refusals["a batch"] = rows[0].Err
+	}
+	for write, err := range refusals {
+		if !client.RefusedForGood(err) || client.ErrorCode(err) != client.CodeInsufficientScope || !strings.Contains(err.Error(), "can only read") {
+			t.Errorf("%s got %v", write, err)
+		}
+	}
+	if _, err := n.clientWith(brief).Ask(ctx, ceded, "late", nil); client.ErrorCode(err) != client.CodeUnverified {
+		t.Errorf("a claim whose signature outlives its key, which could be added again with no limit, got %v", err)
+	}
+	if len(n.log) != blocks {
+		t.Error("a limited token has put something on the log")
+	}
+
+	reader, _, err := n.client().NewToken(ctx, "auditor", []string{"read"}, time.Time{})
+	check(t, err)
+	_, rows, err = n.clientWith(reader).AskAll(ctx, []client.Row{{Contract: ceded, Key: "row"}})
+	if len(rows) != 1 || !client.RefusedForGood(rows[0].Err) {
+		t.Errorf("the batch of a read token with no limit got %v, %v", rows, err)
+	}
+}
+
 // targets fills in a path for every policy and claim.
 func (n treaty) targets(path string, queries []string) (targets []string) {
 	for policy, claims := range n.claims {

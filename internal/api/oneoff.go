@@ -26,7 +26,7 @@ type oneOffInput struct {
 }
 
 func (s *server) askOneOff(ctx context.Context, in *oneOffInput) (*client.Question, error) {
-	who, err := s.identify(ctx, in.Credentials, in.Signature != "", 0)
+	who, _, err := s.identifyWriter(ctx, in.Credentials) // A limit is refused by ask.
 	if err != nil {
 		return nil, err
 	}

@@ -92,10 +92,14 @@ func (j *importJob) report() importReport {
 
 func (j *importJob) tell(out io.Writer, updates bool) {
 	r := j.report()
+	noun := "policies"
+	if r.Rows == 1 {
+		noun = "policy"
+	}
 	if r.Made {
-		explain.Printf(out, "imported %d policies", r.Rows)
+		explain.Printf(out, "imported %d %s", r.Rows, noun)
 	} else {
-		explain.Printf(out, "would import %d policies; nothing was changed", r.Rows)
+		explain.Printf(out, "would import %d %s; nothing was changed", r.Rows, noun)
 	}
 	if updates {
 		explain.Printf(out, "  %d new", r.Created)

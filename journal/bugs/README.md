@@ -117,6 +117,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [M57](M57-a-quarantine-blinds-a-watch.md): one policy's quarantine blinded the watch of its siblings
 - [RULED1](RULED1-a-ruling-under-a-meaner-offer.md): a ruling paid only a meaner edition's award for an earlier loss
 - [RULED2](RULED2-five-ways-around-a-ruling.md): five ways in which an appeal or a move got around a ruling
+- [RULED3](RULED3-a-claim-and-its-retry-both-await-a-ruling.md): a claim and its retry both await a ruling, and the second ruling stays on the adjuster's list
 
 ## Overload
 
