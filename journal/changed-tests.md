@@ -13,6 +13,22 @@ It covers the changes in the table, and every change to an existing test from ef
 | The archive's test restarts a node before it expects 503 | Yes. True answers from a cache are allowed | It no longer tried a running node that loses its archive. It does again: each reply must be 503, or as before |
 | The test of retries waits a day before both of its cases | Only for a question that names today | An award that reads the clock must again be refused on the same day |
 
+## Two later changes
+
+**The hindsight rule `invented` (4b86c907).** The rule says that losses which a payer invents never lower what a claimant is paid. One life in 3,000 broke it, with the seed 4908889651229126515: the claimant got 40 with the payer's claims, and 800 without them.
+
+The old rule was wrong, and the product was right. The true loss had a vague date, whose span ran on until the claim. An amendment that cut the payout took effect at hour 252.
+The test waits for the payer's claims to end, so the claimant asked at hour 252 in one play and at hour 251 in the other. With no invented claim, and even with no move to the payer's site, a claim at hour 252 also gets 40.
+That is what [rule 6](../docs/POLICIES.md#6-only-what-is-sure-is-paid) says: a loss that may lie under two sets of terms gets the lesser award, and the result is `unresolved`.
+
+The new rule was not as strict. It delayed both of the plays that serve as the standard, in every life, so it would have missed a sum that falls with time for any other reason. That included its second comparison, which had not failed.
+The rule now makes the comparison at one moment, with no exception, and also both of the old comparisons at their old times. The first of those is excused only if a claim was left in doubt on a span that runs on, as the second always was.
+
+**The API's test of a claim whose ruling is unresolved (94aca9bc).** It had gone from a ruling that was paid in part to one that was paid nothing, which is narrower. It now tries both, with all its old assertions.
+The part payment now comes from an amendment, and not from an offer. After an offer, the network's own claim under the old edition finds the loss before the retry does.
+
+Nobody else has checked these two stricter tests.
+
 ## Changes that were left
 
 - The index of ids may take 36 bytes a result, where it was 28. Each entry now has a tag of its request. This is a looser limit on size.
@@ -28,3 +44,34 @@ The rest follow a changed signature or format, add cases, or lower a budget.
 The swarm's past failure 1105 does pass by luck. Its drain is too short, and no question hangs: see [DRAIN2](bugs/DRAIN2-a-drain-shorter-than-one-appeal.md).
 
 Nobody else has checked the four stricter tests. Each only adds to what the changed test asked.
+
+## The changes after b8e084f6
+
+A later reading, again by somebody who wrote none of them, covered these.
+
+| the change | was the old test wrong? | is the new one as strict? |
+|---|---|---|
+| The outside check's `R23` lets a divided claim pass if liars completed its bar (`swayed`) | Yes. Four of five honest seats read 55 hours, and a liar copied them. Promise 4 allows that | Yes. It needs a liar who left its own model's reading while liars were active, every honest seat on its own reading, and over half of the honest seats, where the promise asks for 40%. The planted lies for `R23` and `R23.zero` were all caught. None tried the exemption on a borderline claim, so one was added |
+| `P8.patience` counts from the block that carried a question, and not from `asked_at` | Yes. The kernel counts from that block, and the next block gives the date | It is looser by that one block, as it must be. It never counts from before the client sent the question, and a claim that is given up half a second early is caught. No document said when the patience begins, and [counting.md](../docs/reference/counting.md#a-question-is-drawn-before-it-is-dated) now does |
+| After a run, the outside check waits for a claim whose last readings are spread over its patience | Yes. It gave up after three minutes, and such a claim may rest for longer | Not at first. One resting claim excused a stall anywhere. It now excuses a wait only if every open question is on a resting claim's policy |
+| The cure of RULED1 deleted three of the hall's tests, which expected a ruling under a meaner offer to be left unresolved | They stated the rule that the cure replaced | The new tests ask for the whole sum, which is stricter, with one exception that is told below |
+| Two planted faults follow the lines that this cure changed | Their text no longer matched | Yes. Each still turns off the whole condition, and each still fails its test |
+| `TestOffersShrinkNoRuling` plays 80 lives in place of 40 | With 40, it breaks no rule, but only 9 lives pay, and it wants 10 | Yes. It still plays the first 40, and wants 10 |
+| V31's test moved to `internal/node`, and lost the checker that it had borrowed | No | No. See below |
+
+**A ruling could be called `denied` while an earlier edition still owed.** That happened if an offer changed the prompt or the sources, and awarded nothing. One of the deleted tests had forbidden it, and no new test did.
+Such a ruling is now unresolved again, which `TestARulingIsNotCalledAllThatIsOwedWhileAnEarlierEditionMayOweMore` checks.
+
+**V31's test had become much weaker.** The old one held every reply to about twenty promises. The moved one checked only that claims were taken and ended, and it let a claim that never ended pass as the known bug.
+It has its five policies, its changing story, its cut, its rival change and its half-signed change again. It also checks these again, and no failure of them passes as the known bug:
+
+- Every claim ends. No status goes backward, no result changes, and a key takes no second claim.
+- Every node proves the same results in the same order.
+- Every clear claim gets the right award, and the payments follow the order of positions until the cover runs out.
+- Every acknowledged appeal is heard.
+- The leaver stops with code 6, and no validator panics or is blamed for false shares.
+
+It is still narrower than the old test. It sends no batches or bad requests, and reads no lists or events. It does not check receipts, draws, counts, windows or the removal of old key shares.
+`scripts/check-promises` covers that ground, but CI runs only its self-test, which has no faults.
+
+The stricter test passed 20 runs of 20, three at once on two cores, and two of two under the race detector. It failed when we planted a fault in the limit on payments. Nobody else has checked it.
