@@ -21,7 +21,7 @@ Each gain is against the design just before it, and most are from one run. *The 
    One pure function now says what all of a policy's losses are worth. Its price is that a few holders get less than the old rule gave: on made-up earthquakes, total payments fell by 0.36%.
 6. **[A block's bytes travel ahead of the block](spreading-ahead.md).** A slow block gathered more bytes, which made the next block slower still. We first built [rigs that show this on one machine](closing-the-loop.md).
    In those rigs, sending the bytes early cut the time that a vote takes to get onto the shared log from 0.41 s to 0.25 s, and from 1.72 s to 0.85 s across three regions.
-7. **[An appeal's validators are drawn before the appeal is filed](drawing-appeals-ahead.md).** Nine in ten of the slowest claims waited for an appeal. Its validators now begin to read while the appeal is on its way to the log.
+7. **[An appeal's validators are drawn before the appeal is filed](drawing-appeals-ahead.md).** Nine in ten of the slowest claims waited for an appeal. The appeal's validators now begin to read as soon as they see it, before it is in a block.
    In simulation that took 2.5 s off a p99 of 25.4 s.
 8. **[A validator opens its secret vote as soon as the log allows](revealing-ahead.md).** It used to wait until it had processed every earlier block, and a tenth of the machines ran over a second behind. Each count waited for its slowest voter.
    In a simulation of busy machines, the p99 fell from 23.6 s to 20.2 s.
