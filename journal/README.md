@@ -21,7 +21,7 @@ Each gain is against the design just before it, and most are from one run. *The 
    One pure function now says what all of a policy's losses are worth. Its price is that a few holders get less than the old rule gave: on made-up earthquakes, total payments fell by 0.36%.
 6. **[A block's bytes travel ahead of the block](spreading-ahead.md).** A slow block gathered more bytes, which made the next block slower still. We first built [rigs that show this on one machine](closing-the-loop.md).
    In those rigs, sending the bytes early cut the time that a vote takes to get onto the shared log from 0.41 s to 0.25 s, and from 1.72 s to 0.85 s across three regions.
-7. **[An appeal's validators are drawn before the appeal is filed](drawing-appeals-ahead.md).** Nine in ten of the slowest claims waited for an appeal. Its validators now begin to read while the appeal is on its way to the log.
+7. **[An appeal's validators are drawn before the appeal is filed](drawing-appeals-ahead.md).** Nine in ten of the slowest claims waited for an appeal. The appeal's validators now begin to read as soon as they see it, before it is in a block.
    In simulation that took 2.5 s off a p99 of 25.4 s.
 8. **[A validator opens its secret vote as soon as the log allows](revealing-ahead.md).** It used to wait until it had processed every earlier block, and a tenth of the machines ran over a second behind. Each count waited for its slowest voter.
    In a simulation of busy machines, the p99 fell from 23.6 s to 20.2 s.
@@ -213,6 +213,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [promises-under-faults](promises-under-faults.md) | An independent review held the promises against a record of clients while real validators failed, and checked the fault tests that changed. Four are weaker. |
 | [changed-tests](changed-tests.md) | A second reader checked the tests that changed under rules 5. Two changes were undone, and four tests were made stricter. |
 | [outside-checks](outside-checks.md) | Keep the list of promises and its outside checker in the repository. Lists each run, and the bug behind each row that broke. |
+| [outside-check-of-rules-5](outside-check-of-rules-5.md) | The outside check learned the new features, loss of power and the archive. It found a panic, a stall and a small leak, which are mended. |
 | [quicker-checks](quicker-checks.md) | Run the checks side by side, but keep the largest sets of clusters apart. |
 | [a-steady-ci](a-steady-ci.md) | Run tests that wait in virtual time, give real processes their own cores, and take seeds from the tree. |
 | [rules-3-measured](rules-3-measured.md) | The simpler rules leave the wait as it was, for 2% more pages and 6% more CPU. Names the oracle for a new hall. |
@@ -237,8 +238,10 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [one-party-attacks](one-party-attacks.md) | An independent review as one application, one site and one validator. Three calls killed every node, and one feed faked a quorum. |
 | [attacking-hearings](attacking-hearings.md) | An independent review of hearings. Scattered answers, a dragged median and replayed health reports broke promises 7 and 8, and a leader could have an incident paid twice. |
 | [an-operator-from-the-guide](an-operator-from-the-guide.md) | An independent review founded, backed up, restored, upgraded and recovered a network from the guide. A recovery from backups alone lost results without a word. |
+| [a-new-user](a-new-user.md) | A language model tried a new user's jobs from the documents alone. None needed a script, but several messages misled it. |
 | [testing-the-evidence](testing-the-evidence.md) | An independent test of pages, feeds and model servers. Boards that scripts fill were silent, and a market settled on missing candles. |
 | [accounting](accounting.md) | What became of each fault that a review of 249af7a7 listed: fixed, open, a limit, or not examined. |
+| [release-drills](release-drills.md) | Before the release of rules 5, we repeated the upgrade with the old SDKs, 183 scripts of earlier bugs, and the trials with real pages. None found a regression. |
 | [set-aside](set-aside.md) | Features and speed work wait in one commit, while only bugs are mended. Which of their fixes came back. |
 | [one-offs](one-offs.md) | A question with no template has a contract to itself, which follows from its args and goes when it ends. Its quotes are sealed. |
 | [adjusters](adjusters.md) | A ruling is one more loss in the ledger. It takes all the time that its claim could have had, so a wrong date cannot have a loss paid twice. |

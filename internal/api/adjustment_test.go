@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // facts are those of a closure that pays, and that began long before the one which the sites report.
@@ -116,6 +117,27 @@ func TestOneAnswerRulesOnEveryClaimThatAskedTheSame(t *testing.T) {
 	r.expect(0, "GET /v1/questions/totals?contract=two", "", 200, `"paid":100`)
 }
 
+func TestOneAnswerClearsAClaimAndItsRetryFromTheAdjustersList(t *testing.T) {
+	known.Bug(t, "RULED3", "the adjuster's list still has")
+	r := onALedger(t)
+	surveyor := r.enrol("surveyor")
+	for _, side := range []string{token, r.broker} {
+		r.run(side, new(client.Contract), "contract", "adjuster", "port", "--name", "surveyor")
+	}
+	claim := r.unresolved(r.broker, "claim")
+	r.say(vague)
+	r.paid(r.retry(r.broker))
+	var report struct{ Ruled []struct{ ID string } }
+	r.run(surveyor, &report, "adjust", claim, facts, "--alike")
+	for _, ruling := range report.Ruled {
+		r.runUntil(ruling.ID, certificate.Final)
+	}
+	r.expect(0, "GET /v1/questions/totals?contract=port", "", 200, `"paid":100`)
+	if left := ids(t, r.clientWith(surveyor).Questions(t.Context(), client.Filter{ToRule: true})); len(left) > 0 && !t.Failed() {
+		t.Errorf("after %d rulings on one loss, the adjuster's list still has %v", len(report.Ruled), left)
+	}
+}
+
 func TestAKeyThatMayOnlyAskRulesOnNothing(t *testing.T) {
 	r := onALedger(t)
 	check(t, r.client().Create(t.Context(), "by_incident", client.Policy{ID: "own", Params: []byte(kessa), Cover: always, Adjuster: "acme"}))
@@ -131,20 +153,35 @@ func TestAKeyThatMayOnlyAskRulesOnNothing(t *testing.T) {
 }
 
 func TestAClaimIsStillToRetryIfItsRulingIsUnresolved(t *testing.T) {
-	r := onALedger(t)
-	surveyor := r.enrol("surveyor")
-	for _, side := range []string{token, r.broker} {
-		r.run(side, new(client.Contract), "contract", "adjuster", "port", "--name", "surveyor")
+	for name, c := range map[string]struct {
+		before func(r retrying, surveyor string)
+		paid   int64
+	}{
+		"it is paid in part, by the lesser of two terms": {func(r retrying, _ string) {
+			r.run(token, new(client.Contract), "contract", "amend", "port", `{"payout":200}`)
+			r.set(0, func(*node) { r.leapt += 51 * time.Hour }) // until the amendment is in force
+		}, 100},
+		"it is paid nothing, since an earlier ruling may be about the same loss": {func(r retrying, surveyor string) {
+			r.ruled(surveyor, r.unresolved(r.broker, "first"))
+		}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := onALedger(t)
+			surveyor := r.enrol("surveyor")
+			for _, side := range []string{token, r.broker} {
+				r.run(side, new(client.Contract), "contract", "adjuster", "port", "--name", "surveyor")
+			}
+			c.before(r, surveyor)
+			claim := r.unresolved(r.broker, "claim")
+			if ruling := r.ruled(surveyor, claim); ruling.Outcome != client.OutcomeUnresolved || ruling.Paid != c.paid {
+				t.Fatalf("the ruling is %+v", ruling)
+			}
+			r.wantToRetry(r.broker, claim)
+			if total, asked := r.paid(r.retry(r.broker)); total != 0 || len(asked) == 0 {
+				t.Errorf("%d retries were paid %d beside the ruling", len(asked), total)
+			}
+			// It has found a loss within the ruled time, so it is in doubt too, and takes its claim's place.
+			r.wantToRetry(r.broker, client.QuestionID("broker", client.RetryKey(claim)))
+		})
 	}
-	r.ruled(surveyor, r.unresolved(r.broker, "first")) // The next ruling may be about the same loss, or about another.
-	claim := r.unresolved(r.broker, "claim")
-	if ruling := r.ruled(surveyor, claim); ruling.Outcome != client.OutcomeUnresolved || ruling.Paid != 0 {
-		t.Fatalf("the ruling is %+v", ruling)
-	}
-	r.wantToRetry(r.broker, claim)
-	if total, asked := r.paid(r.retry(r.broker)); total != 0 || len(asked) == 0 {
-		t.Errorf("%d retries were paid %d beside the ruling", len(asked), total)
-	}
-	// It has found a loss within the ruled time, so it is in doubt too, and takes its claim's place.
-	r.wantToRetry(r.broker, client.QuestionID("broker", client.RetryKey(claim)))
 }
