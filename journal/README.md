@@ -242,6 +242,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [testing-the-evidence](testing-the-evidence.md) | An independent test of pages, feeds and model servers. Boards that scripts fill were silent, and a market settled on missing candles. |
 | [accounting](accounting.md) | What became of each fault that a review of 249af7a7 listed: fixed, open, a limit, or not examined. |
 | [release-drills](release-drills.md) | Before the release of rules 5, we repeated the upgrade with the old SDKs, 183 scripts of earlier bugs, and the trials with real pages. None found a regression. |
+| [timing-the-features](timing-the-features.md) | Each feature is timed through each interface, on 100 and on 100,000 policies. Retrying 4,242 claims took a minute, and now takes 9 s. |
 | [set-aside](set-aside.md) | Features and speed work wait in one commit, while only bugs are mended. Which of their fixes came back. |
 | [one-offs](one-offs.md) | A question with no template has a contract to itself, which follows from its args and goes when it ends. Its quotes are sealed. |
 | [adjusters](adjusters.md) | A ruling is one more loss in the ledger. It takes all the time that its claim could have had, so a wrong date cannot have a loss paid twice. |
