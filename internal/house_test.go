@@ -75,7 +75,7 @@ var mayKnow = map[string]string{
 }
 
 // These stand outside a node, and may know anything.
-var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios", "promises"}
+var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios", "promises", "scripts"}
 
 // Pure packages give the same output for the same input, on every node and in
 // the simulator.
