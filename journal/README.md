@@ -21,7 +21,7 @@ Each gain is against the design just before it, and most are from one run. *The 
    One pure function now says what all of a policy's losses are worth. Its price is that a few holders get less than the old rule gave: on made-up earthquakes, total payments fell by 0.36%.
 6. **[A block's bytes travel ahead of the block](spreading-ahead.md).** A slow block gathered more bytes, which made the next block slower still. We first built [rigs that show this on one machine](closing-the-loop.md).
    In those rigs, sending the bytes early cut the time that a vote takes to get onto the shared log from 0.41 s to 0.25 s, and from 1.72 s to 0.85 s across three regions.
-7. **[An appeal's validators are drawn before the appeal is filed](drawing-appeals-ahead.md).** Nine in ten of the slowest claims waited for an appeal. Its validators now begin to read while the appeal is on its way to the log.
+7. **[An appeal's validators are drawn before the appeal is filed](drawing-appeals-ahead.md).** Nine in ten of the slowest claims waited for an appeal. The appeal's validators now begin to read as soon as they see it, before it is in a block.
    In simulation that took 2.5 s off a p99 of 25.4 s.
 8. **[A validator opens its secret vote as soon as the log allows](revealing-ahead.md).** It used to wait until it had processed every earlier block, and a tenth of the machines ran over a second behind. Each count waited for its slowest voter.
    In a simulation of busy machines, the p99 fell from 23.6 s to 20.2 s.
@@ -242,6 +242,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [testing-the-evidence](testing-the-evidence.md) | An independent test of pages, feeds and model servers. Boards that scripts fill were silent, and a market settled on missing candles. |
 | [accounting](accounting.md) | What became of each fault that a review of 249af7a7 listed: fixed, open, a limit, or not examined. |
 | [release-drills](release-drills.md) | Before the release of rules 5, we repeated the upgrade with the old SDKs, 183 scripts of earlier bugs, and the trials with real pages. None found a regression. |
+| [timing-the-features](timing-the-features.md) | Each feature is timed through each interface, on 100 and on 100,000 policies. Retrying 4,242 claims took a minute, and now takes 9 s. |
 | [set-aside](set-aside.md) | Features and speed work wait in one commit, while only bugs are mended. Which of their fixes came back. |
 | [one-offs](one-offs.md) | A question with no template has a contract to itself, which follows from its args and goes when it ends. Its quotes are sealed. |
 | [adjusters](adjusters.md) | A ruling is one more loss in the ledger. It takes all the time that its claim could have had, so a wrong date cannot have a loss paid twice. |
