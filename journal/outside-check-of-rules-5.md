@@ -23,6 +23,9 @@ The check had 12 cores, and a default run needs 32. So each seed ran only some o
 | 484aac79 | extended | 35562 | d, k, l | 45,587 | 46 | passed. That clears nothing, since it still had two of the bugs |
 | 665f1d02, with the three fixes | extended | 61207 | b, c, e, i, for 150 s | 48,995 | 55 | **failed** on c: `P1.ends` 4 times and `L12.left` once (the check's fault). The run was too short for a change of validators, or for a wrong clock to be noticed |
 | c509bc2b | extended | 72931 | b, e, k, l | 88,725 | 73 | no promise broke, but **it did not pass,** since no node noticed a wrong clock. That plan's one turn skewed two clocks of four, and a node warns only while the others go on taking blocks |
+| 095c8ec0 | extended | 83450 | a, k | 52,977 | 40 | passed |
+| 095c8ec0 | extended | 19724 | f, h | 16,845 | 33 | passed |
+| 095c8ec0 | extended | 56088 | i, j | 20,437 | 42 | passed |
 
 A network's own seed is the run's plus its place among the twelve, and the bugs' pages give those.
 
@@ -56,6 +59,7 @@ That rest is by design, but it has a cost that is easy to miss. In a contract wh
 
 ## What these runs do not show
 
+- **Every network on the last code.** The networks d (19 validators) and g (the SDKs) last ran before the fixes of WITHHELD1 and CEDED1. The network c has not run since its false alarm.
 - **The target load.** The busiest network took 150 claims a second, and the largest had 19 validators.
 - **What a loss of power does to statements, transcripts and webhooks,** whose files stayed on the real disk.
 - **An archive in a bucket,** or a loss of power beside an archive.
