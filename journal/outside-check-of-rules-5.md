@@ -26,6 +26,7 @@ The check had 12 cores, and a default run needs 32. So each seed ran only some o
 | 095c8ec0 | extended | 83450 | a, k | 52,977 | 40 | passed |
 | 095c8ec0 | extended | 19724 | f, h | 16,845 | 33 | passed |
 | 095c8ec0 | extended | 56088 | i, j | 20,437 | 42 | passed |
+| c8dbf311, with later changes to the API and the commands | extended | 40266 | one of 4 validators, with `kill`, `power` and `partition`, for 90 s | 6,595 | 5 | passed |
 
 A network's own seed is the run's plus its place among the twelve, and the bugs' pages give those.
 
