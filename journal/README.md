@@ -239,6 +239,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [attacking-hearings](attacking-hearings.md) | An independent review of hearings. Scattered answers, a dragged median and replayed health reports broke promises 7 and 8, and a leader could have an incident paid twice. |
 | [an-operator-from-the-guide](an-operator-from-the-guide.md) | An independent review founded, backed up, restored, upgraded and recovered a network from the guide. A recovery from backups alone lost results without a word. |
 | [a-new-user](a-new-user.md) | A language model tried a new user's jobs from the documents alone. None needed a script, but several messages misled it. |
+| [documents-for-a-newcomer](documents-for-a-newcomer.md) | Give each kind of reader a short path, and test the pages on readers who have nothing else. Budgets of words had made riddles. |
 | [testing-the-evidence](testing-the-evidence.md) | An independent test of pages, feeds and model servers. Boards that scripts fill were silent, and a market settled on missing candles. |
 | [accounting](accounting.md) | What became of each fault that a review of 249af7a7 listed: fixed, open, a limit, or not examined. |
 | [release-drills](release-drills.md) | Before the release of rules 5, we repeated the upgrade with the old SDKs, 183 scripts of earlier bugs, and the trials with real pages. None found a regression. |
