@@ -54,7 +54,7 @@ func (b *Books) LookBackOnAppeal(ask Ask, number int, app string, links []string
 func lookBackOf(ask *Ask, keySuffix string) (name string, _ lookBack) {
 	args, _ := ask.judged()
 	claim := record.Submission{App: Watcher, Key: ask.ID.String() + keySuffix, Args: args, Metadata: ask.Metadata, Links: ask.Links}
-	return ask.Owner + "\x00" + claim.Key, lookBack{Contract: ask.Contract, Claim: claim, IsClaimants: ask.App != ask.Owner && ask.App != Watcher}
+	return ask.Owner + "\x00" + claim.Key, lookBack{Contract: ask.Contract, Claim: claim, IsClaimants: ask.isClaimants()}
 }
 
 // askBackSoon has the claim behind a ruling asked under some editions.
@@ -93,7 +93,7 @@ func (b *Books) planLookBack(ask *Ask, keySuffix string, began int64, after time
 			continue // It gives no answer. If earlier rules let it be kept, so that no other does, the question says why.
 		}
 		foundEarlier := move.mayJudge(template.parsed, began) && (isClaimants || move.Earlier == record.Keep)
-		if foundEarlier || isClaimants && ask.Unix < move.Ends()+linger.Milliseconds() || slices.Contains(waiting, moves) {
+		if foundEarlier || isClaimants && move.isRecentAt(ask.Unix) || slices.Contains(waiting, moves) {
 			back.Editions = append(back.Editions, moves)
 		}
 	}
@@ -104,6 +104,9 @@ func (b *Books) planLookBack(ask *Ask, keySuffix string, began int64, after time
 func (m *Move) mayJudge(template *contract.Template, began int64) bool {
 	return began != 0 && (began-template.IncidentAt(began).Reach()-slices.Max(template.BeginningsAt(0)))*1000 < m.Ends()
 }
+
+// isRecentAt reports whether a claimant's claim of some moment goes to the edition that a move ended too, whatever it finds.
+func (m *Move) isRecentAt(unix int64) bool { return unix < m.Ends()+linger.Milliseconds() }
 
 func (b *Books) keepLookingBack(name string, back *lookBack, at int64) {
 	if len(back.Editions) > 0 {

@@ -129,6 +129,8 @@ type Settlement struct {
 	Basis payout.Basis
 	Work  time.Duration // that it took, beyond its template's price
 	Wait  time.Duration // if it is not 0, the policy has not changed, and the outcome must come again after so long: see pay_reckoning.go
+
+	AwaitsEdition bool // it is in doubt only because an earlier edition may owe more
 }
 
 // A claim is a final answer, while it is being settled.
@@ -190,6 +192,12 @@ func (b *Books) settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 	}
 	if changed || cl.isNews || cl.ledger != nil {
 		b.store(c)
+	}
+	if cl.basis.Note == "" { // Only now, since a denial with a note would leave the policy's state as it was.
+		awaits, work := b.awaitsEarlierEdition(b.Peek(ask.Contract), cl)
+		if settled.Work += work; awaits {
+			settled.Note, settled.Basis.Note, settled.AwaitsEdition = payout.InDoubt, payout.InDoubt, true
+		}
 	}
 	if (cl.isNews || cl.ledger != nil) && !b.fulfil(ask, found.Began, cl.ruling.Award) && cl.isNews {
 		b.reconsider(b.Peek(ask.Contract))

@@ -71,7 +71,8 @@ const (
 	askBackChore chore = 'b' // an owner and a question's id: it is to be asked under earlier editions
 	askAllChore  chore = 'a' // a sweep's key: it has questions to ask
 
-	unresolvedChore chore = 'u' // a contract's id and a question's: it is too old to be ruled on
+	unresolvedChore  chore = 'u' // a contract's id and a question's: it is too old to be ruled on
+	editionNewsChore chore = 'n' // the name of an [editionNews]: it has expired
 )
 
 // A shift is one block's work on the agenda.
@@ -102,7 +103,7 @@ type entry struct {
 // queueOf gives one queue to all expiries, and one for each kind to the chores that are no application's.
 func (b *Books) queueOf(what chore, name string) string {
 	app, _, _ := strings.Cut(name, "\x00")
-	if what == expireChore || what == unresolvedChore || b.Accounts[app] == nil {
+	if what == expireChore || what == unresolvedChore || what == editionNewsChore || b.Accounts[app] == nil {
 		app = ""
 	}
 	return string(what) + app
@@ -240,6 +241,8 @@ func (b *Books) do(s *shift, e entry) {
 		b.askMore(s, e.name)
 	case unresolvedChore:
 		b.host.Shelf.Delete(unresolvedSection.key(e.name))
+	case editionNewsChore:
+		b.host.Shelf.Delete(editionNewsSection.key(e.name))
 	}
 }
 

@@ -11,11 +11,13 @@ import (
 // payingKeys are those of a template that have no say in what validators find.
 var payingKeys = []string{"name", "version", "about", "award", "limit", "deductible", "state", "settle", "appeal_window", "patience"}
 
-// findingDigest returns a digest of all of a template but for its payingKeys.
-func findingDigest(root node) [32]byte {
+func isFindingKey(key string) bool { return !slices.Contains(payingKeys, key) }
+
+// digestOfKeys returns a digest of some parts of a template.
+func digestOfKeys(root node, counts func(key string) bool) [32]byte {
 	h := sha256.New()
 	for pair := range slices.Chunk(root.yaml.Content, 2) {
-		if !slices.Contains(payingKeys, pair[0].Value) {
+		if counts(pair[0].Value) {
 			hashYAML(h, pair...)
 		}
 	}
@@ -35,6 +37,22 @@ func (c *Case) FindsAs(other *Case) bool {
 	own, err := c.subjectUnder(&c.template.finds)
 	others, otherErr := other.subjectUnder(&other.template.finds)
 	return err == nil && otherErr == nil && own.Key == others.Key
+}
+
+// MeansAs reports whether an answer to one case states the same facts in another: the two have one prompt and one form of answer, whatever their sources.
+func (c *Case) MeansAs(other *Case) bool {
+	own, err := c.Brief()
+	others, otherErr := other.Brief()
+	return err == nil && otherErr == nil && own.Prompt == others.Prompt && c.template.form == other.template.form
+}
+
+// RuleShown returns the ruling on an answer that some result shows, as if every site of this case gave it.
+func (c *Case) RuleShown(doc []byte) (Ruled, error) {
+	a, err := c.template.ParseResult(doc)
+	if err != nil {
+		return Ruled{}, err
+	}
+	return c.ruleOnAll(a)
 }
 
 // SureAwards returns the least that an answer is awarded under each version of the terms that covers any of a span. Some may be nothing.

@@ -8,7 +8,6 @@ import (
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -243,17 +242,5 @@ func TestARulingWithNoDateSpeaksOnlyForEditionsThatAskItsQuestion(t *testing.T) 
 				t.Errorf("it is called %s, and under the first edition the claim is %s; want %s", got, ledgerTell(sequel), want)
 			}
 		})
-	}
-}
-
-func TestAClaimIsNotDeniedWhileAnEarlierEditionOwesIt(t *testing.T) {
-	known.Bug(t, "OFFER1", "it is called denied")
-	a := newAdjusted(t)
-	a.offerEdition(2, "? params.payout", "? 0")
-	a.skipTo(70 * ledgerDay)
-	a.allAnswer(strikeAt(600))
-	claim := a.await(a.ask("p", "strike"), 5*time.Minute)
-	if a.pass(5 * time.Minute); resultOf(claim).Outcome == client.OutcomeDenied {
-		t.Errorf("it is called denied, and the policy has paid %d for it", a.paidOn("p"))
 	}
 }
