@@ -23,6 +23,7 @@ We went through `contract/award_worth.go`, `contract/award_ruling.go` and `rules
 | the least of a graded award | `at_least` | unresolved |
 | bounds on which the award cannot be worked out | `not_worked_out` | unresolved |
 | no beginning, or a vague one | `incident_undated`, `beginning_in_doubt` | unresolved |
+| an earlier edition may owe more ([OFFER1](bugs/OFFER1-denied-while-an-earlier-edition-owes.md)) | `beginning_in_doubt` | unresolved |
 | the only report is of an incident after the claim | `began_after_asked` | unresolved |
 | the figures do not pay | award 0 | denied |
 | the deadline's answer does not pay | award 0 | denied |

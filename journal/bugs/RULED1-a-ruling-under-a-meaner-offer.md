@@ -13,7 +13,7 @@ A ruled loss counts for all the time up to its claim, and the old edition had no
 - An edition that an offer ended judges such a ruling as if the offer had not been made. The loss still counts for all its time, so it is never paid beside the true claim.
 - If that edition asks the same question of the same sources, the ruling is judged under whichever edition gives more. The strike above is paid 1,000, in one result.
 - If it asks anything else, the network asks the claim under that edition. If that question ends unresolved, the adjuster rules on it too, and it is paid the difference. No date need be signed.
-- A ruling whose claim is asked again in that way is `unresolved`, with the note `beginning_in_doubt`. The first version of this fix called it `denied` or `awarded`, while the old edition might still owe 1,000. The validators' own results still do that: see [OFFER1](OFFER1-denied-while-an-earlier-edition-owes.md).
+- A ruling whose claim is asked again in that way is `unresolved`, with the note `beginning_in_doubt`. The first version of this fix called it `denied` or `awarded`, while the old edition might still owe 1,000. The validators' own results did that too: see [OFFER1](OFFER1-denied-while-an-earlier-edition-owes.md).
 - A ruling with no date, such as "there was no strike", counts as one about all of its claim's time. So it does not close an earlier edition that asks another question.
 - If validators replace a ruling in an appeal, or the claimant appeals one, the claim is asked under the policy's other editions too.
 
