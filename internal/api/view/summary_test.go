@@ -44,6 +44,8 @@ func TestOneTrueSentenceSaysWhy(t *testing.T) {
 		{answer: closed + `53}`, note: "beginning_in_doubt", paid: 400, want: "Paid 400: two sites report 53 hours, but the sum depends on exactly when this incident, or one close to it, began."},
 		{answer: closed + `53}`, note: "beginning_in_doubt", edition: record.Edition{Moves: 1},
 			want: "Unresolved: two sites report 53 hours, but the sum depends on what an earlier edition of this policy owes, or on exactly when this incident, or one close to it, began."},
+		{answer: closed + `31}`, note: "beginning_in_doubt", edition: record.Edition{Moves: 1},
+			want: "Unresolved: two sites report 31 hours, and edition 2 of this policy pays over 48. An earlier edition, or a better date, may still bring a payment."},
 		{answer: closed + `53}`, note: "outside_cover", edition: record.Edition{Until: newYear.AddDate(0, 3, 0).UnixMilli()},
 			want: "Not paid: two sites report 53 hours, but the incident began after this policy moved, so only a later edition can judge it."},
 		{answer: `{"closed":true,"began":"2024-03-01T00:00:00Z","hours":53}`, edition: record.Edition{Moves: 1, From: newYear.UnixMilli()},
