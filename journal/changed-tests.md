@@ -75,3 +75,12 @@ It is still narrower than the old test. It sends no batches or bad requests, and
 `scripts/check-promises` covers that ground, but CI runs only its self-test, which has no faults.
 
 The stricter test passed 20 runs of 20, three at once on two cores, and two of two under the race detector. It failed when we planted a fault in the limit on payments. Nobody else has checked it.
+
+## The cure of OFFER1
+
+Somebody who wrote none of [this cure](bugs/OFFER1-denied-while-an-earlier-edition-owes.md) read it.
+
+**The hindsight tests are as strict as before.** They excuse some differences after a claim with the note `beginning_in_doubt`. The cure gives that note to more claims, which would have excused more.
+The changed line leaves out the claims that have `AwaitsEdition`. The books set that only on a claim that had no such note before the cure, so exactly the same plays are excused.
+
+**The outside check needed no change.** After a move, its trials expect sums, and none expects a note or an outcome that the new rule changes. So it does not test the new rule either. Only the hall's tests do.
