@@ -84,3 +84,4 @@ Somebody who wrote none of [this cure](bugs/OFFER1-denied-while-an-earlier-editi
 The changed line leaves out the claims that have `AwaitsEdition`. The books set that only on a claim that had no such note before the cure, so exactly the same plays are excused.
 
 **The outside check needed no change.** After a move, its trials expect sums, and none expects a note or an outcome that the new rule changes. So it does not test the new rule either. Only the hall's tests do.
+One run of the outside check on the cure broke no promise. It had four validators, the seed 4417, 70 seconds of light load and no faults.
