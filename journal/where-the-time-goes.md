@@ -300,3 +300,15 @@ One machine of the last release's run wrote no results, which is a fault of that
 | [`consortium`](storm.md), on 16 validators and one machine of 32 cores: the last payment in 90 s | 74 to 80 s in three runs, two with a correction and a crash. Two more were far too slow, on a machine that had much other work |
 | `large`: one replica follows it on 0.7 core | 1.8 cores |
 | [a million policies](idle-policies.md) load in 120 s | on a busy machine, 78 s from Python, up to 140 from Go and 189 from TypeScript. On five busy cores, [201 s and 338 s](bugs/KNOWN41-runs-that-did-not-finish.md) |
+
+## The release among 40
+
+These are the p99 waits of `peak` among 40 validators, by turns on one machine of 32 cores. The host was busy during the older versions' runs on the third seed, and during all runs on the fourth.
+
+| seed | 140401 | 140402 | 140403 | 140404 | 140405 | 140406 |
+|---|---|---|---|---|---|---|
+| the first version, 7d4b82c | 13.01 | 13.14 | 18.56 | 13.47 | 14.64 | 13.09 |
+| the last release, fe2fbafc | 14.85 | 15.01 | 15.25 | 16.23 | 15.45 | 14.89 |
+| this release: b8e084f6, and from the fourth seed cba29cad | 14.67 | 14.69 | 14.85 | 14.73 | 15.20 | 14.82 |
+
+This release beat the last one on every seed, but by only 0.1 to 0.3 s on a quiet host. At this size the log was never the bottleneck, so the work on it gains little.
