@@ -13,7 +13,7 @@ One example was "Past 32 such incidents, so is one between the nearest two." The
 |---|---|
 | Cut the pages to a smaller budget | Not tried again. Budgets had caused the problem |
 | Mend the sentences that reviews had quoted | Too little. The first readers below marked 658 sentences even after a full rewrite |
-| **A short path for each kind of reader, with rare cases on reference pages** | Chosen. PROTOCOL.md fell from 11,700 words to about 6,800, API.md from 9,500 to 3,700, and the changelog to about 3,900. The documents as a whole grew, since terms are explained and rules have examples |
+| **A short path for each kind of reader, with rare cases on reference pages** | Chosen. PROTOCOL.md fell from 11,700 words to about 7,300, API.md from 9,500 to 3,800, and the changelog to about 3,900. The documents as a whole grew, since terms are explained and rules have examples |
 
 ## How it was tested
 
