@@ -58,9 +58,14 @@ It found the first version of the wait too loose: one resting claim excused a st
 
 That rest is by design, but it has a cost that is easy to miss. In a contract whose claims are answered in order of submission, every later claim waits too. The resting claim also says that "the models or the sources were too slow", which is not why it waits.
 
+## The whole check, after the last fix
+
+All twelve networks ran side by side, once, at 56f6e6d3, on the random seed 965609. That commit has every fix of this release.
+They had given 240,721 acknowledgements by the time that their faults had healed. Every plan struck, and **no promise was broken.**
+
 ## What these runs do not show
 
-- **Every network on the last code.** The networks d (19 validators) and g (the SDKs) last ran before the fixes of WITHHELD1 and CEDED1. The network c has not run since its false alarm.
+- **The rule of [OFFER1](bugs/OFFER1-denied-while-an-earlier-edition-owes.md),** on the outcome after a move. Only the hall's tests assert it.
 - **The target load.** The busiest network took 150 claims a second, and the largest had 19 validators.
 - **What a loss of power does to statements, transcripts and webhooks,** whose files stayed on the real disk.
 - **An archive in a bucket,** or a loss of power beside an archive.
