@@ -56,7 +56,7 @@ type lab struct {
 
 // sideBySide lets a test's cluster run beside the others, on a machine with cores for them all.
 func sideBySide(t *testing.T) {
-	if runtime.GOMAXPROCS(0) >= 16 {
+	if runtime.GOMAXPROCS(0) >= 8 {
 		t.Parallel()
 	}
 }

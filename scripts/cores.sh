@@ -12,7 +12,7 @@ timed_cores=$cores other_cores=$cores on_timed='' on_other=''
 # The cores that this process may use, one on each line. taskset gives them as "0-3,8".
 allowed=$(LC_ALL=C taskset -cp $$ 2>/dev/null | sed 's/.* //' | tr , '\n' | awk -F- '{ for (core = $1; core <= $NF; core++) print core }')
 
-# The end-to-end tests run side by side only if they have 16 cores.
+# With fewer than 16 cores of their own, the tests on real processes do better on the whole machine.
 if [ $((5 * cores / 8)) -ge 16 ] && [ "$(echo "$allowed" | grep -c .)" -eq "$cores" ]; then
 	timed_cores=$((5 * cores / 8))
 	other_cores=$((cores - timed_cores))
