@@ -7,15 +7,38 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
+	"slices"
 	"sync"
 )
 
-// Ports are drawn from below the range that the kernel hands to outgoing connections.
-const (
-	lowest = 11_000
-	span   = 21_000
-	tries  = 1000
-)
+const tries = 1000
+
+// A span is the ports from first up to, but not including, end.
+type span struct{ first, end int }
+
+func (s span) size() int { return s.end - s.first }
+
+// drawn are the ports that the kernel never hands to an outgoing connection, which would keep a node from starting.
+var drawn = sync.OnceValue(func() span {
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // Only Linux has it.
+	return clearOf(string(setting))
+})
+
+// clearOf takes the first and last port that the kernel hands out. It returns the longer run of ports on either side, from 11000 up.
+func clearOf(setting string) span {
+	const lowest, end, fewest = 11_000, 1 << 16, 2_000
+	usual := span{lowest, 32_000} // which is clear on macOS, the BSDs and a stock Linux
+	var low, high int
+	if _, err := fmt.Sscan(setting, &low, &high); err != nil || low >= usual.end {
+		return usual
+	}
+	longer := slices.MaxFunc([]span{{lowest, low}, {max(lowest, high+1), end}}, func(a, b span) int { return a.size() - b.size() })
+	if longer.size() < fewest {
+		return usual // The kernel uses nearly all, so no choice is safe.
+	}
+	return longer
+}
 
 var errNoneFree = errors.New("no free port on 127.0.0.1")
 
@@ -30,7 +53,7 @@ var claims struct {
 // Listen listens at a free port, which nobody will draw again while this process lives.
 func Listen() (net.Listener, error) {
 	for range tries {
-		if l, err := claim(Addr(lowest + rand.IntN(span))); err == nil {
+		if l, err := claim(Addr(drawn().first + rand.IntN(drawn().size()))); err == nil {
 			return l, nil
 		}
 	}
@@ -39,8 +62,8 @@ func Listen() (net.Listener, error) {
 
 // Reserve is Listen for n ports in a row, which the caller will listen at later. It returns the first.
 func Reserve(n int) (first int, err error) {
-	first = lowest + rand.IntN(span/2)
-	for port := first; port < lowest+span; port++ {
+	first = drawn().first + rand.IntN(drawn().size()/2)
+	for port := first; port < drawn().end; port++ {
 		if l, err := claim(Addr(port)); err != nil || l.Close() != nil {
 			first = port + 1
 		} else if port-first+1 == n {
