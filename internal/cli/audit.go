@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/cli/explain"
 	"github.com/tallyhall/tallyhall/internal/contract"
 )
@@ -39,14 +40,17 @@ It has no timeout by default, but gives up after two minutes without a result.`,
 		if info, err := os.Stat(args[0]); err == nil && !info.Mode().IsRegular() {
 			return BadInput(fmt.Errorf("%s is not an ordinary file", args[0]))
 		}
-		var found audited
-		err = writeWhole(args[0], false, func(file io.Writer) (err error) {
-			found, err = s.audit(ctx, from, until, file)
+		draft, err := durable.OpenDraft(args[0])
+		if err != nil {
 			return err
-		})
+		}
+		defer draft.Close()
+		found, err := s.audit(ctx, from, until, draft)
 		if err != nil && period.month != "" && until.After(time.Now()) {
 			return fmt.Errorf("%w\nfor that month so far, give --from %s in place of --month", err, from.Format(time.DateOnly))
 		} else if err != nil {
+			return err
+		} else if err := draft.Save(); err != nil {
 			return err
 		}
 		if until.IsZero() && !s.json {

@@ -1,21 +1,14 @@
 package cli
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
 
-	"github.com/tallyhall/tallyhall/internal/durable"
-	"github.com/tallyhall/tallyhall/internal/node/control"
-	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
-	"github.com/tallyhall/tallyhall/internal/order"
 )
 
 func init() { register(groupRun, backupCommand, restoreCommand, keysCommand) }
@@ -40,7 +33,8 @@ holds is not checked or copied again. Any other name gets one FILE, with everyth
 
 A backup holds the validator's keys, so it is encrypted with the passphrase in the file that
 $` + home.PassphraseVariable + ` names. The earlier one is replaced only once the new one is whole: the
-data is checked first, and the backup fails if that is damaged, or could not run by itself.`,
+data is checked first, and the backup fails if that is damaged, or could not run by itself.
+Only this validator's own backup is ever replaced, and never one with data by one without.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			file, isFolder := home.FileOf(args[0])
@@ -50,11 +44,7 @@ data is checked first, and the backup fails if that is damaged, or could not run
 			if isWithin(filepath.Dir(file), dir) {
 				return misused(cmd, fmt.Errorf("save the backup outside %s; it would be lost with that, and each later backup would hold it", dir))
 			}
-			save := saveFile
-			if isFolder {
-				save = saveFolder
-			}
-			err := save(file, !unencrypted, func(held home.Stamps, w io.Writer) error { return archive(cmd.Context(), dir, file, held, !noData, w) })
+			err := backup{dir: dir, file: file, isFolder: isFolder, withData: !noData, encrypted: !unencrypted}.save(cmd.Context())
 			if errors.Is(err, home.ErrNoPassphrase) {
 				return misused(cmd, fmt.Errorf("a backup holds keys: %w, or give --unencrypted", err))
 			} else if err != nil {
@@ -90,103 +80,6 @@ func isWithin(folder, dir string) bool {
 		below = info
 	}
 	return false
-}
-
-// archive has the node write the backup if it is running, and otherwise keeps it from starting.
-func archive(ctx context.Context, dir, file string, held home.Stamps, withData bool, w io.Writer) error {
-	h, err := home.LoadSettings(dir)
-	if err != nil {
-		return err
-	}
-	_, err = os.Lstat(h.Data())
-	hasData := !errors.Is(err, os.ErrNotExist)
-	if err := h.LoadGenesis(); errors.Is(err, os.ErrNotExist) && !hasData {
-		return h.Archive(w, "") // It is from before the founding.
-	} else if err != nil {
-		return err
-	}
-	if _, err := home.Load(dir); err != nil && !h.IsLocked() {
-		return fmt.Errorf("nothing was saved, since no node could start on these files: %w", err)
-	}
-	earlier := custody.EarlierAt(file)
-	earlier.Held = held
-	isFirst := !earlier.Exists && !order.HasVoted(h.MarkFile()) // Or else its data is lost, and not yet to come.
-	if !withData || !hasData && isFirst {
-		return h.Archive(w, "")
-	}
-	backup, err := control.Open(ctx, dir, control.Backup, earlier)
-	if err == nil {
-		defer backup.Close()
-		return custody.Save(h, filepath.Dir(file), w, backup)
-	} else if errors.Is(err, control.ErrNoAnswer) {
-		return fmt.Errorf("%w\nA node that is stopped can be backed up too", err)
-	} else if !errors.Is(err, control.ErrNotRunning) {
-		return err
-	}
-	lock, err := h.Lock()
-	if err != nil {
-		return err
-	}
-	defer lock.Close()
-	return custody.BackUpClosed(ctx, h, earlier, w)
-}
-
-// A backupWriter leaves out the content of the files that are held.
-type backupWriter func(held home.Stamps, w io.Writer) error
-
-func saveFile(file string, encrypted bool, write backupWriter) error {
-	return writeWhole(file, encrypted, func(w io.Writer) error { return write(nil, w) })
-}
-
-// saveFolder takes the name of the folder's own file.
-func saveFolder(file string, encrypted bool, write backupWriter) (err error) {
-	folder, err := home.OpenFolder(filepath.Dir(file))
-	if err != nil {
-		return err
-	}
-	defer func() { err = cmp.Or(err, folder.Close()) }()
-	return writeWhole(file, encrypted, func(w io.Writer) error {
-		backup, sink := io.Pipe()
-		written := make(chan error, 1)
-		go func() {
-			err := write(folder.Held(), sink)
-			written <- err
-			sink.CloseWithError(err)
-		}()
-		err := folder.Split(backup, w)
-		backup.CloseWithError(err)
-		return cmp.Or(<-written, err)
-	})
-}
-
-// writeWhole gives a private file its name only once it is all on the disk.
-func writeWhole(path string, encrypted bool, write func(io.Writer) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+"-*.new")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	defer file.Close()
-	if encrypted {
-		err = writeEncrypted(file, write)
-	} else {
-		err = write(file)
-	}
-	if err != nil {
-		return err
-	}
-	if err := file.Sync(); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(file.Name(), path), durable.SyncDir(filepath.Dir(path)))
-}
-
-func writeEncrypted(file io.Writer, write func(io.Writer) error) error {
-	w, err := home.Encrypting(file)
-	if err != nil {
-		return err
-	}
-	return errors.Join(write(w), w.Close())
 }
 
 func restoreCommand() *cobra.Command {

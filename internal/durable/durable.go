@@ -1,4 +1,4 @@
-// Package durable writes small files so that they outlast a loss of power, and
+// Package durable writes files so that they outlast a loss of power, and
 // tells damaged files from a disk that has failed.
 package durable
 

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/node/home"
-	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
@@ -72,7 +71,9 @@ func (o *operator) checkUnused() error {
 	h := o.home
 	data, err := os.ReadDir(h.Data())
 	ran := err != nil && !errors.Is(err, os.ErrNotExist) || slices.ContainsFunc(data, func(e os.DirEntry) bool { return e.Name() != "lost+found" })
-	if ran || h.First.Number > 0 || !order.IsUnused(h.MarkFile(), h.Keys.Signing.Public().(ed25519.PublicKey)) {
+	if mark, err := h.Mark(); err != nil {
+		return err
+	} else if ran || h.First.Number > 0 || !mark.IsUnused(h.Keys.Signing.Public().(ed25519.PublicKey)) {
 		return fmt.Errorf("%s belongs to the network %s, and may have served it; to found another, run init in a new directory, and use that card", h.Dir, h.Network)
 	}
 	return nil

@@ -39,7 +39,9 @@ func (n *node) openLog(cfg order.Config) (*order.Comet, error) {
 	if !cannotBind(err) {
 		return log, err
 	}
-	if !order.IsLost(cfg.SignStateFile) {
+	if mark, unread := n.home.Mark(); unread != nil {
+		return nil, unread
+	} else if !mark.IsLost() {
 		return nil, fmt.Errorf("%w; if this validator has moved since epoch %d, set listen in its settings", err, n.address.epoch)
 	}
 	n.logger.Warn("cannot listen at its address; it reads the log to see whether that has moved, and does not vote meanwhile", "error", err)

@@ -14,7 +14,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/control"
 	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
-	"github.com/tallyhall/tallyhall/internal/order"
 )
 
 // serveCommands takes the commands of this validator's own operator.
@@ -65,7 +64,11 @@ func (n *node) backUp(ctx context.Context, earlier custody.Earlier, w io.Writer)
 	if earlier.Exists && !n.log.Voting() && !n.caughtUp() { // Its mark may be as old as its data.
 		return custody.ErrMayBeBehind
 	}
-	had, _ := order.HadBlocks(n.home.MarkFile()) // before the copies, since the node votes on
+	mark, err := n.home.Mark() // before the copies, since the node votes on
+	if err != nil {
+		return err
+	}
+	had, _ := mark.HadBlocks()
 	staged := staging(n.home)
 	if err := errors.Join(os.RemoveAll(staged.Dir), custody.CheckRoomToStage(n.home)); err != nil {
 		return err
@@ -74,7 +77,7 @@ func (n *node) backUp(ctx context.Context, earlier custody.Earlier, w io.Writer)
 	if err := n.copyTo(staged); err != nil {
 		return err
 	}
-	err := custody.BackUp(ctx, n.home, staged, had, earlier.Held, w)
+	err = custody.BackUp(ctx, n.home, staged, had, earlier.Held, w)
 	if _, damaged := errors.AsType[*durable.Damage](err); damaged {
 		replace(n.suspicions, err)
 	}

@@ -146,8 +146,10 @@ func (n *node) awaitRebuilt(ctx context.Context) error {
 	if err := n.awaitRecords(ctx); err != nil {
 		return err
 	}
-	var err error
-	if recovered := lastRecovery(n.home); recovered.Equal(n.knownRecovery) {
+	recovered, err := lastRecovery(n.home)
+	if err != nil {
+		return err
+	} else if recovered.Equal(n.knownRecovery) {
 		err = custody.DropDamaged(n.home, recovered)
 	} else {
 		err = custody.KeepDamaged(n.home) // It had missed a recovery, so its old data may be of another history.
@@ -182,13 +184,14 @@ func (n *node) watchForRecoveries(ctx context.Context) error {
 func (n *node) isGivenUp() bool { return custody.IsGivenUp(n.had, n.log.Recoveries()) }
 
 // lastRecovery returns the time of the last one that may have given blocks up, or zero.
-func lastRecovery(h *home.Home) (last time.Time) {
-	for _, r := range order.RecoveriesIn(h.MarkFile()) {
+func lastRecovery(h *home.Home) (last time.Time, _ error) {
+	mark, err := h.Mark()
+	for _, r := range mark.Recoveries() {
 		if !r.Planned {
 			last = r.Time
 		}
 	}
-	return last
+	return last, err
 }
 
 // sleep returns early if ctx ends.

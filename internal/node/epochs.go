@@ -48,10 +48,10 @@ func (n *node) keepPost() error {
 	if !n.post.held || n.post.share != (seal.Secret{}) {
 		return nil
 	}
-	share, ok := h.Share(e.Seal.Members[h.Settings.Self])
-	if warned := n.shareless.Swap(!ok); !ok {
+	share, err := h.ReadShare(e.Seal.Members[h.Settings.Self])
+	if warned := n.shareless.Swap(err != nil); err != nil {
 		if !warned {
-			n.logger.Warn("no share of the seal's key; if this is the latest epoch, finish the change with tallyhall change join", "epoch", e.Number)
+			n.logger.Warn("no share of the seal's key; if this is the latest epoch, finish the change with tallyhall change join", "epoch", e.Number, "reason", err)
 		}
 		return nil
 	}

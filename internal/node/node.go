@@ -133,7 +133,11 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 	} else if err != nil {
 		return fmt.Errorf("set damaged data aside: %w", err)
 	}
-	damaged, recovered := custody.Copies(h), lastRecovery(h)
+	recovered, err := lastRecovery(h)
+	if err != nil {
+		return err
+	}
+	damaged := custody.Copies(h)
 	sleep(ctx, time.Duration(damaged-1)*rebuildBackoff)
 	if mended, err := h.MendEpochs(); err != nil {
 		return fail(ctx, logger, err)

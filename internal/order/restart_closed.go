@@ -54,9 +54,6 @@ func (c closed) find(height uint64, tails []Tail) (d decided, err error) {
 	return d, err
 }
 
-// HistoryIn returns the [Block.History] that follows all the recoveries in a sign state.
-func HistoryIn(signStateFile string) []byte { return recoveries(RecoveriesIn(signStateFile)).list() }
-
 // CheckHistory gives [ErrGivenUp] if a closed log, or a reader that has applied it up to a height, has
 // blocks that a history has given up. Those above a planned stop at that history's end were never sealed, and do not count.
 func CheckHistory(cfg Config, history []byte, applied uint64) error {
@@ -103,11 +100,6 @@ func HeedHistory(cfg Config, history []byte) error {
 		return err
 	}
 	return w.note(guardNoteOf(cfg.LogID(), next))
-}
-
-// HasVotedSince reports whether a sign state shows a signature after a recovery from a height.
-func HasVotedSince(signStateFile string, height uint64) bool {
-	return HasVoted(signStateFile) && recoveries(RecoveriesIn(signStateFile)).last().Height >= int64(height)
 }
 
 // KeepOnlyLast leaves a closed log with its epochs and a recovery's block, which one of the holdings must have.

@@ -11,8 +11,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"slices"
 	"time"
 
@@ -89,17 +87,11 @@ func Found(signStateFile string, key ed25519.PublicKey) error {
 // Unconfirm parts a sign state from its rollback guard, as a reboot would, since its key may have run elsewhere meanwhile.
 // It changes the sign state, because the node may keep its rollback guard where the caller does not look.
 func Unconfirm(signStateFile string) error {
-	file, err := os.ReadFile(signStateFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	m, err := ReadMark(signStateFile)
+	if err != nil || m.IsLost() {
 		return err
 	}
-	m, ok := lastSignState(file)
-	if !ok {
-		return nil // It counts as lost.
-	}
-	return m.unconfirmed().save(vfs.Default, signStateFile)
+	return m.state.unconfirmed().save(vfs.Default, signStateFile)
 }
 
 // unconfirmed returns the sign state so changed that no rollback guard knows it.
@@ -139,21 +131,17 @@ func parseSignState(line []byte) (m signState, ok bool) {
 	return m, err == nil
 }
 
-func readSignState(cfg Config) (m signState, err error) {
-	file, err := os.ReadFile(cfg.SignStateFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return lostSignState(), nil
-	} else if err != nil {
-		return m, fmt.Errorf("reading how far the key has signed: %w", err)
-	}
-	m, ok := lastSignState(file)
-	if !ok {
+func readSignState(cfg Config) (signState, error) {
+	m, err := ReadMark(cfg.SignStateFile)
+	if err != nil {
+		return signState{}, err
+	} else if m.exists && m.IsLost() {
 		cfg.Logger.Warn("the mark of what this key has signed is damaged, and counts as lost", "file", cfg.SignStateFile)
 	}
-	if !ok || m.Unused != nil && !m.Unused.Equal(cfg.Key.Public()) {
+	if m.IsLost() || m.state.Unused != nil && !m.state.Unused.Equal(cfg.Key.Public()) {
 		return lostSignState(), nil
 	}
-	return m, nil
+	return m.state, nil
 }
 
 func lastSignState(file []byte) (signState, bool) {
@@ -272,46 +260,4 @@ func decodeVotes(encoded [][]byte) (votes []*cmtproto.Vote) {
 		}
 	}
 	return votes
-}
-
-// IsLost reports whether there is no sign state that can be read, as after a backup was restored.
-func IsLost(signStateFile string) bool {
-	file, _ := os.ReadFile(signStateFile)
-	_, ok := lastSignState(file)
-	return !ok
-}
-
-// IsUnused reports whether a sign state is still the one that [Found] made for a key.
-func IsUnused(signStateFile string, key ed25519.PublicKey) bool {
-	file, _ := os.ReadFile(signStateFile)
-	m, _ := lastSignState(file)
-	return m.Unused.Equal(key)
-}
-
-// HasVoted reports whether a sign state shows a signature. Such a one tells a recovery how far the log had come.
-func HasVoted(signStateFile string) bool {
-	file, _ := os.ReadFile(signStateFile)
-	m, _ := lastSignState(file)
-	return m.Last.Height > 0
-}
-
-// IsNewest reports whether a stopped node's rollback guard confirms its sign state, which is then from no older image of its disk.
-func IsNewest(signStateFile string) bool {
-	file, _ := os.ReadFile(signStateFile)
-	m, ok := lastSignState(file)
-	return ok && !m.Outdated && rollbackGuardOf(signStateFile).hear().confirms(m)
-}
-
-// RecoveriesIn returns those that a sign state knows of, oldest first.
-func RecoveriesIn(signStateFile string) []Recovery {
-	file, _ := os.ReadFile(signStateFile)
-	m, _ := lastSignState(file)
-	return m.Recoveries
-}
-
-// HadBlocks returns the height that a sign state shows its log to have reached. If it is not sure, the log may have gone further.
-func HadBlocks(signStateFile string) (height uint64, sure bool) {
-	file, _ := os.ReadFile(signStateFile)
-	m, ok := lastSignState(file)
-	return uint64(max(m.Last.Height-1, m.Recoveries.last().Height)), ok && !m.Lost && !m.Outdated
 }

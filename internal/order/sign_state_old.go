@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,9 +17,8 @@ import (
 // CarrySignState writes a sign state that knows only how far and when its key last voted, unless the file has that one.
 // It has no votes and no lock, so no node may run on it until a recovery has ended that height.
 func CarrySignState(signStateFile string, height int64, voted time.Time) error {
-	file, _ := os.ReadFile(signStateFile)
-	if m, ok := lastSignState(file); ok && m.Last.Height == height && m.Time.Equal(voted) {
-		return nil
+	if m, err := ReadMark(signStateFile); err != nil || m.sound && m.state.Last.Height == height && m.state.Time.Equal(voted) {
+		return err
 	}
 	return signState{Last: slot{Height: height}, Time: voted}.save(vfs.Default, signStateFile)
 }

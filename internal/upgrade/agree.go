@@ -147,8 +147,12 @@ func (a *agreement) certify(ctx context.Context, link record.Link) (*Certificate
 	if err != nil {
 		return nil, err
 	}
+	mark, err := a.Home.Mark()
+	if err != nil {
+		return nil, err
+	}
 	c := newCertificate(a.level, link, sealed)
-	c.History = order.HistoryIn(a.Home.MarkFile())
+	c.History = mark.History()
 	c.Unlisted = slices.Concat(recovery.ReadAll[[]order.Recovery](a.Folder, "recovered-*.json")...)
 	signature, err := a.sign(ctx, history, c.domain(a.Home.Network))
 	c.HistorySignature = signature[:]

@@ -13,8 +13,8 @@ import (
 )
 
 // hasRunSince reports whether this validator's key may have voted after an upgrade, as when an older backup has been restored.
-func (r *Run) hasRunSince(certificate *Certificate) bool {
-	return order.IsLost(r.Home.MarkFile()) || order.HasVotedSince(r.Home.MarkFile(), certificate.Height())
+func hasRunSince(mark order.Mark, certificate *Certificate) bool {
+	return mark.IsLost() || mark.HasVotedSince(certificate.Height())
 }
 
 // follow readies a validator that took no part. It keeps its results, and will get the state from its peers.

@@ -114,12 +114,16 @@ func (r *Run) Do(ctx context.Context) (*Certificate, *Report, error) {
 
 // prepare completes the working copy. It starts afresh each time, and comes to the same.
 func (r *Run) prepare(ctx context.Context, work workingCopy) (report *Report, err error) {
+	mark, err := r.Home.Mark()
+	if err != nil {
+		return nil, err
+	}
 	certificate, err := readCertificate(r.Home, r.Folder)
 	switch {
 	case errors.Is(err, os.ErrNotExist):
 		certificate, report, err = r.takePart(ctx, work)
 	case err != nil:
-	case r.hasConsentedInFolder() && !r.hasRunSince(certificate):
+	case r.hasConsentedInFolder() && !hasRunSince(mark, certificate):
 		// It may be the only one left to come to the state. But its data may be an older copy by now.
 		_, report, err = r.takePart(ctx, work)
 		if errors.Is(err, ErrNotQuiet) {

@@ -28,31 +28,38 @@ func NotWhole(reason error) error {
 // that agrees with its data, so only that file can show that the validator has had more.
 type Earlier struct {
 	Exists bool
-	End    order.End // of its log, or zero
-	Unread bool      // as under another passphrase
+	home.Contents
 	// Held is nil unless the backup goes to a [home.Folder]. These files have been checked and copied before.
 	Held home.Stamps
 }
 
-// EarlierAt looks at the file that a backup is to replace.
-func EarlierAt(path string) Earlier {
+// EarlierAt looks at the file that a backup is to replace. It fails unless that is missing, is empty, or is this validator's own backup.
+func EarlierAt(h *home.Home, path string) (Earlier, error) {
 	info, err := os.Stat(path)
-	if err != nil || !info.Mode().IsRegular() {
-		return Earlier{Exists: !errors.Is(err, os.ErrNotExist)}
+	if _, unlinked := os.Lstat(path); errors.Is(unlinked, os.ErrNotExist) || err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+		return Earlier{}, nil
+	} else if err != nil {
+		return Earlier{}, err
+	} else if !info.Mode().IsRegular() {
+		return Earlier{}, errors.New("it is not a plain file")
 	}
 	file, err := os.Open(path)
 	if err != nil {
-		return Earlier{Exists: true, Unread: true}
+		return Earlier{}, err
 	}
 	defer file.Close()
-	end, err := home.EndOf(file)
-	return Earlier{Exists: true, End: end, Unread: err != nil}
+	contents, err := h.Recognise(file)
+	return Earlier{Exists: true, Contents: contents}, err
 }
 
 // backUpAlone is [BackUp] for a validator that cannot ask its peers whether it is behind.
 func backUpAlone(ctx context.Context, h *home.Home, earlier Earlier, w io.Writer) error {
-	had, sure := order.HadBlocks(h.MarkFile())
-	if earlier.Exists && !sure || earlier.Unread && !order.IsNewest(h.MarkFile()) {
+	mark, err := h.Mark()
+	if err != nil {
+		return err
+	}
+	had, sure := mark.HadBlocks()
+	if earlier.Exists && !sure {
 		return ErrMayBeBehind
 	}
 	end, err := checkWhole(ctx, h, h, had, earlier.Held)

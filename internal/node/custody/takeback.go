@@ -50,7 +50,9 @@ func (a aside) reconsider(ctx context.Context, h *home.Home, logger *slog.Logger
 		logger.Warn("a store that was set aside cannot be taken back", "error", err)
 		return nil
 	}
-	if IsGivenUp(reach, order.RecoveriesIn(h.MarkFile())) {
+	if mark, err := h.Mark(); err != nil {
+		return err
+	} else if IsGivenUp(reach, mark.Recoveries()) {
 		logger.Warn("a store that was set aside has results that a recovery gave up; it is kept for good", "in", a.keptDir())
 		return a.keep()
 	}

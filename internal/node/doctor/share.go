@@ -1,6 +1,9 @@
 package doctor
 
 import (
+	"errors"
+	"io/fs"
+
 	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
@@ -25,7 +28,9 @@ func checkShare(h *home.Home) Finding {
 	if !h.ServesIn(current) {
 		return found(Failure, "destroy this directory and its backups", "these keys are no validator's in epoch %d", current.Number)
 	}
-	if _, held := h.Share(current.Seal.Members[self]); !held {
+	if _, err := h.ReadShare(current.Seal.Members[self]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return found(Failure, "mend that file, or copy it from a backup", "its share of the seal's key cannot be read: %v", err)
+	} else if err != nil {
 		return found(Failure, "run tallyhall change join in the folder of each change that it missed, oldest first",
 			"it has no share of the seal's key in epoch %d, the newest that it has seen", current.Number)
 	}

@@ -169,7 +169,7 @@ func TestARestoreKeepsAMarkThatShowsVotes(t *testing.T) {
 
 	_, err = Restore(&backup, lostKeys.Dir)
 	noError(t, err)
-	if !order.HasVoted(lostKeys.MarkFile()) {
+	if mark, _ := lostKeys.Mark(); !mark.HasVoted() {
 		t.Error("the mark no longer shows that its key has voted")
 	}
 }

@@ -31,6 +31,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/epoch"
+	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 )
@@ -106,6 +107,9 @@ func (h *Home) EvidenceDir() string { return filepath.Join(h.Dir, "evidence") }
 // MarkFile says how far the signing key has voted on the log. It is outside Data, so
 // that it shows when Data is old, and must never be restored from a copy.
 func (h *Home) MarkFile() string { return filepath.Join(h.Dir, "signed") }
+
+// Mark reads [Home.MarkFile].
+func (h *Home) Mark() (order.Mark, error) { return order.ReadMark(h.MarkFile()) }
 
 // LogDir is where the log lives.
 func (h *Home) LogDir() string { return filepath.Join(h.Data(), "log") }

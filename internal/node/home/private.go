@@ -2,6 +2,7 @@ package home
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 
@@ -30,9 +31,11 @@ func ReadPrivate(path string, v any) error {
 	return nil
 }
 
+var errOpenToOthers = errors.New("holds secrets, and is open to other users; run chmod 600 on it")
+
 func readPrivate(path string) ([]byte, error) {
 	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o077 != 0 {
-		return nil, fmt.Errorf("%s holds secrets, and is open to other users; run chmod 600 on it", path)
+		return nil, fmt.Errorf("%s %w", path, errOpenToOthers)
 	}
 	return os.ReadFile(path)
 }

@@ -166,7 +166,9 @@ func moveUp(place string, wanted func(name string) bool) error {
 // this directory, and voted elsewhere, so no witness here may confirm its mark. Without
 // the keys, a mark that shows no vote may never have been in use beside them.
 func (h *Home) distrustMark(hasKeys bool) error {
-	if hasKeys || order.HasVoted(h.MarkFile()) {
+	if mark, err := h.Mark(); err != nil {
+		return err
+	} else if hasKeys || mark.HasVoted() {
 		return order.Unconfirm(h.MarkFile())
 	}
 	if err := os.Remove(h.MarkFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -235,11 +237,11 @@ func digests(dir, root string) (map[string]string, error) {
 	})
 }
 
-// contradicts reports whether h has a file that another directory has not, byte for byte.
+// contradicts reports whether h has a file that another directory has not, byte for byte. One that cannot be read may differ.
 func (h *Home) contradicts(other *Home, name string) bool {
-	ours, _ := os.ReadFile(filepath.Join(h.Dir, name))
+	ours, err := os.ReadFile(filepath.Join(h.Dir, name))
 	theirs, _ := os.ReadFile(filepath.Join(other.Dir, name))
-	return ours != nil && !bytes.Equal(ours, theirs)
+	return !errors.Is(err, fs.ErrNotExist) && (err != nil || !bytes.Equal(ours, theirs))
 }
 
 // copyMissing gives one directory the files of another that it lacks. The keys come

@@ -97,3 +97,14 @@ func TestABackupLeavesOutDataThatWasMovedAwayAndNoNamesake(t *testing.T) {
 		t.Errorf("it holds %v", names)
 	}
 }
+
+// A link to itself stands for a file whose read fails.
+func TestARestoreKeepsAMarkThatItCannotRead(t *testing.T) {
+	var backup bytes.Buffer
+	noError(t, directory(t, map[string]string{SettingsFile: "{}", KeysFile: "{}"}).Archive(&backup, ""))
+	lostKeys := directory(t, nil)
+	noError(t, os.Symlink("signed", lostKeys.MarkFile()))
+	if _, err := Restore(&backup, lostKeys.Dir); err == nil || !exists(lostKeys.MarkFile()) {
+		t.Errorf("it gave %v, and the mark is there: %v", err, exists(lostKeys.MarkFile()))
+	}
+}

@@ -1,12 +1,14 @@
 package home
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -44,16 +46,22 @@ func (h *Home) KeepShare(epoch uint64, secret seal.Secret) error {
 // Share returns the secret of a public share, if the validator has it. One that
 // is missing may yet come. It is safe for concurrent use.
 func (h *Home) Share(key seal.PublicKey) (seal.Secret, bool) {
+	secret, err := h.ReadShare(key)
+	return secret, err == nil
+}
+
+// ReadShare is [Home.Share] with the reason, which is [fs.ErrNotExist] if the validator has not been given that share.
+func (h *Home) ReadShare(key seal.PublicKey) (seal.Secret, error) {
 	if secret, ok := h.shares.Load(key); ok {
-		return secret.(seal.Secret), true
+		return secret.(seal.Secret), nil
 	}
 	kept := keptShare{Secret: h.Keys.Seal} // unless there is a file for it
-	_ = ReadSecret(h.Dir, shareFile(key), &kept)
+	err := ReadSecret(h.Dir, shareFile(key), &kept)
 	if kept.Secret == (seal.Secret{}) || kept.Secret.Public() != key {
-		return seal.Secret{}, false
+		return seal.Secret{}, cmp.Or(err, fs.ErrNotExist)
 	}
 	h.shares.Store(key, kept.Secret)
-	return kept.Secret, true
+	return kept.Secret, nil
 }
 
 // ForgetShares destroys every share up to an epoch but keep, which is zero for a
@@ -68,16 +76,43 @@ func (h *Home) ForgetShares(epoch uint64, keep seal.PublicKey) error {
 	}
 	h.shares.Clear()
 	var err error
-	for _, name := range shareFiles(h.Dir) {
-		var kept keptShare
-		if ReadSecret(h.Dir, name, &kept) == nil && kept.Epoch <= epoch && kept.Secret.Public() != keep {
-			err = errors.Join(err, destroy(filepath.Join(h.Dir, name)))
-		}
+	if dir := filepath.Join(h.Dir, sharesDir); exists(dir) {
+		unlisted := walk(dir, sharesDir, func(string) bool { return true }, func(_, name string, _ fs.FileInfo) error {
+			err = errors.Join(err, h.forgetShare(name, epoch, keep))
+			return nil
+		})
+		err = errors.Join(err, unlisted)
 	}
 	if h.Keys.Seal != (seal.Secret{}) && h.Keys.Seal.Public() == keep {
 		return err // No change has reshared the key yet.
 	}
 	return errors.Join(err, destroy(filepath.Join(h.Dir, FounderFile)), h.forgetFirstShare())
+}
+
+// forgetShare spares a file only if it is shown to hold a share that may be needed, or is not named as one.
+// A file that is damaged is of no use to the validator, and may still give most of its secret away.
+func (h *Home) forgetShare(name string, epoch uint64, keep seal.PublicKey) error {
+	path := filepath.Join(h.Dir, name)
+	if keep == (seal.PublicKey{}) {
+		return destroy(path)
+	} else if name == shareFile(keep) {
+		return nil
+	}
+	if info, err := os.Stat(path); err == nil {
+		_ = os.Chmod(path, info.Mode().Perm()&0o700) // If that fails, so does the read.
+	}
+	var kept keptShare
+	err := ReadSecret(h.Dir, name, &kept)
+	_, unread := errors.AsType[*fs.PathError](err)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case unread || errors.Is(err, errOpenToOthers):
+		return fmt.Errorf("a share that may be old cannot be read: %w", err)
+	case err == nil && (kept.Epoch > epoch || kept.Secret.Public() == keep), err != nil && !strings.Contains(name, ".json"):
+		return nil
+	}
+	return destroy(path)
 }
 
 func (h *Home) forgetFirstShare() error {

@@ -1,6 +1,7 @@
 package home_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -47,4 +48,29 @@ func TestOnlyTheSharesThatMayBeNeededAreKept(t *testing.T) {
 
 	check(running.ForgetShares(2, seal.PublicKey{})) // it was removed
 	expect()
+}
+
+func TestAnOldShareIsDestroyedWhateverStateItsFileIsIn(t *testing.T) {
+	old, current, next := seal.Secret{31: 1}, seal.Secret{31: 2}, seal.Secret{31: 3}
+	for harmed, harm := range map[string]func(path string) error{
+		"open to its group": func(path string) error { return os.Chmod(path, 0o640) },
+		"cut short":         func(path string) error { return os.Truncate(path, 60) },
+		"moved aside": func(path string) error {
+			aside := filepath.Join(filepath.Dir(path), "old")
+			return errors.Join(os.Mkdir(aside, 0o700), os.Rename(path, filepath.Join(aside, filepath.Base(path))))
+		},
+	} {
+		for left, keep := range map[int]seal.PublicKey{0: {}, 2: current.Public()} {
+			h := found(t, 0).Nodes[0].Home
+			files := func() []string {
+				top, _ := filepath.Glob(filepath.Join(h.Dir, "shares", "*.json"))
+				aside, _ := filepath.Glob(filepath.Join(h.Dir, "shares", "old", "*"))
+				return append(top, aside...)
+			}
+			err := errors.Join(h.KeepShare(1, old), harm(files()[0]), h.KeepShare(2, current), h.KeepShare(3, next), h.ForgetShares(2, keep))
+			if err != nil || len(files()) != left {
+				t.Errorf("with an old share %s, there are %v, and should be %d: %v", harmed, files(), left, err)
+			}
+		}
+	}
 }

@@ -109,16 +109,24 @@ func openVault(dir string) (*age.X25519Identity, error) {
 	} else if err != nil {
 		return nil, err
 	}
+	key, err := unlock(vault)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return key, nil
+}
+
+func unlock(vault []byte) (*age.X25519Identity, error) {
 	if key, ok := unlocked.Load(string(vault)); ok {
 		return key.(*age.X25519Identity), nil
 	}
 	plain, err := decrypting(bytes.NewReader(vault))
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, err
 	}
 	text, err := io.ReadAll(plain)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, err
 	}
 	key, err := age.ParseX25519Identity(strings.TrimSpace(string(text)))
 	if err == nil {
@@ -183,6 +191,10 @@ func decrypt(dir string, file []byte) ([]byte, error) {
 	} else if key == nil {
 		return nil, fmt.Errorf("it is encrypted, and %s is missing", vaultFile)
 	}
+	return decryptWith(key, file)
+}
+
+func decryptWith(key *age.X25519Identity, file []byte) ([]byte, error) {
 	plain, err := age.Decrypt(bytes.NewReader(file), key)
 	if err != nil {
 		return nil, err

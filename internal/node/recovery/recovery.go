@@ -101,16 +101,20 @@ func (r *Run) Do(ctx context.Context) (plan order.Recovery, err error) {
 // The operator's word cannot show that. It comes before [Run.Finish], which makes any mark the newest.
 func (r *Run) doubtWebhooks(p Plan) error {
 	holdsItsBlocks := slices.ContainsFunc(p.Posted, func(h order.Holding) bool { return h.Member == r.Log.Self && h.Signed <= h.Height+1 })
-	if p.Planned || holdsItsBlocks && order.IsNewest(r.Home.MarkFile()) {
-		return nil
+	if mark, err := r.Home.Mark(); err != nil || p.Planned || holdsItsBlocks && mark.IsNewest() {
+		return err
 	}
 	return webhook.DoubtCursors(r.Home.WebhooksFile())
 }
 
 // spareWebhooks passes on the operator's word that the recovery of this time has lost nothing.
 func (r *Run) spareWebhooks(at time.Time) error {
+	mark, err := r.Home.Mark()
+	if err != nil {
+		return err
+	}
 	var previous time.Time
-	for _, known := range order.RecoveriesIn(r.Home.MarkFile()) {
+	for _, known := range mark.Recoveries() {
 		if !known.Planned && known.Time.Before(at) {
 			previous = known.Time
 		}
