@@ -15,7 +15,7 @@ import (
 // either must be left out while it is zero, and no field may ever be taken away.
 const (
 	Version       = record.Rules // the rules that this program runs
-	Released      = 4            // the newest that a release has run; their behaviour may never change
+	Released      = 5            // the newest that a release has run; their behaviour may never change
 	OldestVersion = 1            // the oldest that a network can have been founded with, and upgraded since
 )
 

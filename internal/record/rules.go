@@ -1,4 +1,4 @@
 package record
 
 // Rules is the version of the rules that this program runs. Every vote record names it. See package epoch.
-const Rules = 5
+const Rules = 6

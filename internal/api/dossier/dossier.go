@@ -102,7 +102,7 @@ func Verify(verifier *client.Verifier, file []byte) (*Dossier, error) {
 	if err != nil {
 		return nil, err
 	}
-	if sealed.rules < record.Rules {
+	if sealed.rules < recountableFrom {
 		again, _ = withoutRulings(again, sealed.rules) // It has just been encoded.
 		file, err = withoutRulings(file, sealed.rules)
 	}
@@ -136,7 +136,7 @@ func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
 		return nil, err
 	}
 	seed := func(height uint64) (record.Digest, bool) { return seeds[height], seeds[height] != record.Digest{} }
-	older, known := rules < record.Rules, certificate.Context{Case: asked, Roster: d.RosterOf, Seal: seed}
+	older, known := rules < recountableFrom, certificate.Context{Case: asked, Roster: d.RosterOf, Seal: seed}
 	if older {
 		err = cmp.Or(certificate.VerifySeats(checkable, known, legacy.Commitment6), checkOlderPayment(d.Whole(), q, rules, asked))
 	} else {

@@ -57,6 +57,9 @@ func checkOlderPayment(encoded []byte, q *certificate.Question, rules int, asked
 	return legacy.CheckPayment6(encoded, ruling.Award, legacy.PayTerms{Once: t.Sole(), Stateful: t.PayReadsState(), Deducts: deducts, Pay: pay})
 }
 
+// recountableFrom is the first version of the rules whose records have today's layout, and are counted again.
+const recountableFrom = 5
+
 // paidByIncidentsUnder is the version of the rules whose records have a basis, and no ledger.
 const paidByIncidentsUnder = 4
 
