@@ -44,7 +44,7 @@ var mayKnow = map[string]string{
 	"prefetch":         "",
 	"known":            "",
 	"node/transcripts": "record durable",
-	"node/doctor":      "record contract judge web model epoch client node/home",
+	"node/doctor":      "record contract judge web model epoch client node/home node/control store store/archive",
 	"model":            "config errand",
 	"model/gather":     "",
 	"seal":             "record",

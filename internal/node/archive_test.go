@@ -145,6 +145,31 @@ func TestArchivedClaimsAreServedAsBeforeOrNotAtAll(t *testing.T) {
 	n.await("the alert to end", func() bool { return n.gauge(2, "archive_failing") == 0 })
 }
 
+func TestARejoinKeepsYoungHistoryOnItsDiskAndTheDoctorSeesAnEmptyArchive(t *testing.T) {
+	n := start(t)
+	v, folder := n.Cluster.Nodes, n.archiveFolder()
+	n.useArchive(archive.Config{Dir: folder})
+	n.ask(1)
+	n.agree(0)
+	n.dropAll(0, 1, 2, 3)
+	v[3].Kill()
+	v[3].Home.Settings.Archive = &archive.Config{Dir: folder} // which keeps a week
+	n.prunePast(0, 1, 2)
+	n.must(errors.Join(v[3].Home.SaveSettings(), v[3].Wipe(), v[3].Start(), v[3].WaitReady(n.ctx)))
+	n.Cluster.Stop()
+
+	n.must(errors.Join(os.RemoveAll(folder), os.Mkdir(folder, 0o700)))
+	stopped := n.doctorOnArchive(1)
+	n.startAll()
+	if running := n.doctorOnArchive(1); !strings.Contains(stopped, "it lacks") || !strings.Contains(running, "it lacks") {
+		t.Errorf("of an empty archive, the doctor says %q, and then %q", stopped, running)
+	}
+	n.must(v[3].WaitReady(n.ctx))
+	if status, said := n.request(3, "/v1/questions/"+n.asked[0]+"/record", "", ""); status != http.StatusOK {
+		t.Errorf("a claim that was to be kept for a week gives %d: %s", status, said)
+	}
+}
+
 func (n *network) doctorOnArchive(v int) string {
 	said, _ := exec.CommandContext(n.ctx, os.Args[0], "doctor", "--dir", n.Cluster.Nodes[v].Home.Dir, "--url", n.Info.World).CombinedOutput()
 	for line := range strings.Lines(string(said)) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -10,8 +11,10 @@ import (
 	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
+	"github.com/tallyhall/tallyhall/internal/node/snapshot"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/store"
 	"github.com/tallyhall/tallyhall/internal/store/archive"
 )
 
@@ -50,7 +53,7 @@ func (n *node) fillHole(ctx context.Context) error {
 		}
 		before := n.store.Hole()
 		if began := time.Now(); n.archive != nil && began.After(nextLook) {
-			n.adoptPacks(ctx, members)
+			n.takePacks(ctx, asker, members)
 			nextLook = time.Now().Add(min(time.Since(began), time.Minute)) // so that a silent archive leaves the peers half of the time
 		}
 		n.oldRecords.Lock()
@@ -68,14 +71,46 @@ func (n *node) fillHole(ctx context.Context) error {
 	return nil
 }
 
-func (n *node) adoptPacks(ctx context.Context, members []order.Member) {
+// takePacks fills the hole from the archive. Trusted packs that are older than the node's keep stay there. All others are copied to the disk.
+func (n *node) takePacks(ctx context.Context, asker *snapshot.Asker, members []order.Member) {
 	n.oldRecords.Lock()
-	defer n.oldRecords.Unlock()
+	adoptErr := n.adoptPacks(ctx, members)
+	n.oldRecords.Unlock()
+	var err error
+	var before store.Hole
+	// It stops in time for the next packs to be adopted, if they can be.
+	for search, began := n.searchArchive(), time.Now(); err == nil && n.store.Hole() != before && time.Since(began) < time.Minute; {
+		before = n.store.Hole()
+		n.oldRecords.Lock() // for one pack at a time, so that old ones can leave the disk meanwhile
+		err = asker.FillFromPacks(ctx, search)
+		n.oldRecords.Unlock()
+	}
+	err = cmp.Or(adoptErr, err)
+	if wasFailing := n.adoptionFailing.Swap(err != nil); err != nil && !wasFailing && ctx.Err() == nil {
+		n.logger.Warn("the archive cannot give some old results; asking the peers for them", "error", err)
+	}
+}
+
+// searchArchive goes by the marks of every key that has ever been a validator's, this one's first.
+func (n *node) searchArchive() *archive.Search {
+	keys := []ed25519.PublicKey{n.home.Keys.Signing.Public().(ed25519.PublicKey)}
+	listed := map[string]bool{"": true, string(keys[0]): true}
+	for _, e := range n.log.Epochs() {
+		for _, m := range e.Members {
+			if !listed[string(m.Key)] {
+				listed[string(m.Key)], keys = true, append(keys, m.Key)
+			}
+		}
+	}
+	return n.archive.Search(keys)
+}
+
+func (n *node) adoptPacks(ctx context.Context, members []order.Member) error {
 	packs, err := n.trustedPacks(ctx, members)
 	hole := n.store.Hole()
 	checkpoint, _ := n.store.Shelf.Saved()
 	isUseless := func(p *archive.Pack) bool {
-		return p.After >= hole.Last.Height || p.Last >= checkpoint || n.wasGivenUp(p.Last, p.Total)
+		return p.After >= hole.Last.Height || p.Last >= checkpoint || n.wasGivenUp(p.Last, p.Total) || n.mover().IsKept(p, time.UnixMilli(hole.Last.Total.Unix))
 	}
 	if i := slices.IndexFunc(packs, isUseless); i >= 0 {
 		packs = packs[:i]
@@ -88,9 +123,7 @@ func (n *node) adoptPacks(ctx context.Context, members []order.Member) {
 			n.logger.Info("old results have been checked in the archive", "height", n.store.Floor())
 		}
 	}
-	if wasFailing := n.adoptionFailing.Swap(err != nil); err != nil && !wasFailing && ctx.Err() == nil {
-		n.logger.Warn("the archive cannot give some old results; asking the peers for them", "error", err)
-	}
+	return err
 }
 
 // trustedPacks returns those above the floor that this validator has marked, and then those that more others have than could all be liars.

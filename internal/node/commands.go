@@ -14,19 +14,21 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/control"
 	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/store/archive"
 )
 
 // serveCommands takes the commands of this validator's own operator.
 func (n *node) serveCommands(ctx context.Context) error {
 	defer n.backingUp.Lock() // for good, since the databases are about to be closed
 	return control.Serve(ctx, n.home, map[string]control.Handler{
-		control.Backup:    takingBackups(n.backUp),
-		control.HandIn:    control.JSON(n.handIn),
-		control.Vote:      control.JSON(n.voteForOrder),
-		control.Orders:    control.JSON(n.orders),
-		control.ListBills: control.JSON(n.bills),
-		control.Vouch:     control.JSON(func(_ context.Context, none struct{}) (struct{}, error) { return none, n.log.Vouch() }),
-		control.Rules:     control.JSON(func(context.Context, struct{}) (int, error) { return epoch.Version, nil }),
+		control.Backup:       takingBackups(n.backUp),
+		control.HandIn:       control.JSON(n.handIn),
+		control.Vote:         control.JSON(n.voteForOrder),
+		control.Orders:       control.JSON(n.orders),
+		control.ListBills:    control.JSON(n.bills),
+		control.Vouch:        control.JSON(func(_ context.Context, none struct{}) (struct{}, error) { return none, n.log.Vouch() }),
+		control.DroppedPacks: control.JSON(func(context.Context, struct{}) ([]*archive.Pack, error) { return n.store.DroppedPacks() }),
+		control.Rules:        control.JSON(func(context.Context, struct{}) (int, error) { return epoch.Version, nil }),
 	})
 }
 

@@ -94,24 +94,40 @@ func (n *node) mendRecords(ctx context.Context) error {
 		sealed, err := n.store.LastSealed()
 		if err != nil {
 			return err
+		} else if hole := n.store.Hole(); hole.Exists() { // Nobody has been asked about what is yet to come.
+			sealed = hole.After.Height
 		}
 		epochs := n.log.Epochs()
 		asker, err := n.newAsker(epochs[len(epochs)-1].Members, n.recordsSought())
+		var isHopeless bool
 		if err == nil {
-			n.oldRecords.Lock()
-			err = asker.Mend(ctx)
-			n.oldRecords.Unlock()
+			isHopeless, err = n.mend(ctx, asker)
 		}
 		switch {
 		case err != nil:
 			return err
-		case asker.Hopeless():
+		case isHopeless:
 			n.forgone.Store(sealed)
 		case lacking > n.forgone.Load():
 			rest = min(rest, restForReaders)
 		}
 	}
 	return ctx.Err()
+}
+
+// mend asks the archive first. While that fails, it gives up on nothing, since a pack there may have the only copy.
+func (n *node) mend(ctx context.Context, asker *snapshot.Asker) (isHopeless bool, _ error) {
+	n.oldRecords.Lock()
+	defer n.oldRecords.Unlock()
+	var unsearched error
+	if n.archive != nil {
+		unsearched = asker.MendFromPacks(ctx, n.searchArchive(), n.forgone.Load()+1)
+	}
+	if unsearched != nil {
+		asker.AlsoSince = n.coldUntil()
+	}
+	err := asker.Mend(ctx)
+	return unsearched == nil && asker.Hopeless(), err
 }
 
 // newFetcher returns an asker for history that the node has never had.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallyhall/tallyhall/internal/store/archive"
 )
 
@@ -74,4 +76,28 @@ func (m Mover) adoptNext(index packIndex) error {
 		return err
 	}
 	return m.raiseFloor(index, held)
+}
+
+// OpenPack returns a store in memory whose only history is one pack. It checks nothing against the seals,
+// and a false pack can make its reads panic, so use it under [Store.Rescue]. The caller must close it.
+func OpenPack(ctx context.Context, from *archive.Archive, p *archive.Pack) (*Store, error) {
+	s, err := Open(vfs.NewMem(), "pack")
+	if err != nil {
+		return nil, err
+	}
+	s.Archive = from
+	if err := s.takeOnly(ctx, p); err != nil {
+		_ = s.Close() // It is only memory.
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *Store) takeOnly(ctx context.Context, p *archive.Pack) (err error) {
+	defer s.Rescue(&err)
+	index, err := s.readIndex(ctx, p)
+	if err != nil {
+		return err
+	}
+	return s.raiseFloor(index, false)
 }

@@ -67,6 +67,15 @@ func (s *Store) Floor() uint64 { return s.floor.Load().Height }
 // Dropped returns the seq of the last result that has, or 0.
 func (s *Store) Dropped() uint64 { return s.floor.Load().Ended }
 
+// DroppedPacks returns those whose history has left this disk, oldest first. The caller must not change them.
+func (s *Store) DroppedPacks() (packs []*archive.Pack, err error) {
+	packs = make([]*archive.Pack, s.floor.Load().Packs)
+	for i := 0; i < len(packs) && err == nil; i++ {
+		packs[i], err = s.pack(uint64(i + 1))
+	}
+	return packs, err
+}
+
 // Copied returns the last height that the archive has, or 0.
 func (s *Store) Copied() (uint64, error) {
 	_, p, err := s.lastPack()

@@ -167,7 +167,7 @@ func (m Mover) Drop(ctx context.Context, now time.Time) (dropped bool, _ error) 
 		return false, err
 	}
 	p, err := m.pack(number)
-	if err != nil || p.Total.Unix >= now.Add(-m.Keep).UnixMilli() {
+	if err != nil || m.IsKept(p, now) {
 		return false, err
 	}
 	index, err := m.readBack(ctx, p)
@@ -183,6 +183,11 @@ func (m Mover) Drop(ctx context.Context, now time.Time) (dropped bool, _ error) 
 		return false, err
 	}
 	return true, m.removeArchived()
+}
+
+// IsKept reports whether a pack is still so young that the disk must have its history too.
+func (m Mover) IsKept(p *archive.Pack, now time.Time) bool {
+	return p.Total.Unix >= now.Add(-m.Keep).UnixMilli()
 }
 
 // forgetFrom takes packs above the floor out of the catalog, so that they are copied again.

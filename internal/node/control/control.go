@@ -36,7 +36,8 @@ const (
 	Vouch  = "vouch"   // that the disk was not rolled back
 	Orders = "orders"  // the reply lists them
 
-	ListBills = "bills" // for a month; the reply is its [Bills]
+	DroppedPacks = "dropped-packs" // the reply lists the packs whose history has left the node's disk
+	ListBills    = "bills"         // for a month; the reply is its [Bills]
 )
 
 // An Order is an emergency order, with its votes so far.

@@ -50,7 +50,7 @@ type gift struct {
 	*Donor
 	ctx   context.Context
 	asker int
-	link  Link
+	link  interface{ Write(frames ...[]byte) error }
 	want  want
 }
 
@@ -155,6 +155,11 @@ func (g gift) sendHistory(after, through uint64) error {
 	if err != nil {
 		return err
 	}
+	return g.sendHeights(after, ended, through)
+}
+
+// sendHeights takes the seq of the last result up to the height after which it begins.
+func (g gift) sendHeights(after, ended, through uint64) error {
 	for height := after; height < through; {
 		l, err := g.levelAfter(height, through)
 		if err != nil {

@@ -50,7 +50,10 @@ func statementOf(seq uint64) record.Statement {
 	return record.Statement{Result: &record.Result{Question: record.QuestionID{byte(seq)}, Record: record.Hash("record", votesOf(seq))}}
 }
 
-func newPast(t testing.TB) *past {
+func newPast(t testing.TB) *past { return newPastWith(t, 1) }
+
+// newPastWith takes the milliseconds between sealed heights.
+func newPastWith(t testing.TB, step int64) *past {
 	group, secrets, _ := seal.Deal(1, rand.NewChaCha8([32]byte{}))
 	var sum ids.Sum
 	for seq := uint64(1); seq < checkpointHeight; seq++ {
@@ -63,7 +66,7 @@ func newPast(t testing.TB) *past {
 	var link record.Link
 	for i := range uint64(heights) {
 		height := 2 * (i + 1)
-		b := store.Block{Level: store.Level{Height: height, Total: record.Total{Ended: height, Unix: epoch + int64(i)}}}
+		b := store.Block{Level: store.Level{Height: height, Total: record.Total{Ended: height, Unix: epoch + step*int64(i)}}}
 		add := func(s record.Statement) (int, []byte) {
 			b.Level.Leaves = append(b.Level.Leaves, seal.Leaf(record.Encode(s)))
 			return len(b.Level.Leaves) - 1, record.Encode(s)

@@ -11,7 +11,8 @@
 //	archive.go            settings, and bounds on waiting
 //	folder.go s3.go       the two kinds of storage
 //	pack.go read.go       writing and reading a pack
-//	marks.go transcripts.go
+//	marks.go search.go    finding packs
+//	transcripts.go
 package archive
 
 import (

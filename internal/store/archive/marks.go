@@ -34,13 +34,13 @@ func (a *Archive) Mark(ctx context.Context, key ed25519.PrivateKey, p *Pack) err
 	return a.putBytes(ctx, markName(key.Public().(ed25519.PublicKey), p.After), append(ed25519.Sign(key, a.signed(encoded)), encoded...))
 }
 
-// isClosed is so of the marks of an operator who lets no other read its files. They count as none, and stop nobody.
-func isClosed(err error) bool { return errors.Is(err, fs.ErrPermission) }
+// IsClosed is so of the files of an operator who lets no other read them. They count as none, and stop nobody.
+func IsClosed(err error) bool { return errors.Is(err, fs.ErrPermission) }
 
 // Marked returns the pack that follows a height, by the word of one key, or nil.
 func (a *Archive) Marked(ctx context.Context, key ed25519.PublicKey, after uint64) (*Pack, error) {
 	mark, err := a.get(ctx, markName(key, after), 0, maxMarkBytes)
-	if IsLost(err) || isClosed(err) {
+	if IsLost(err) || IsClosed(err) {
 		return nil, nil
 	} else if err != nil || len(mark) < ed25519.SignatureSize {
 		return nil, err
@@ -55,7 +55,7 @@ func (a *Archive) Marked(ctx context.Context, key ed25519.PublicKey, after uint6
 // Marks returns the heights after which a key seems to have marked a pack.
 func (a *Archive) Marks(ctx context.Context, key ed25519.PublicKey) (map[uint64]bool, error) {
 	names, err := a.list(ctx, marksOf(key))
-	if isClosed(err) {
+	if IsClosed(err) {
 		return nil, nil
 	}
 	heights := map[uint64]bool{}

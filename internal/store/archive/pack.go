@@ -23,8 +23,10 @@ type Pack struct {
 	Contents    Extent
 }
 
+const packsDir = "packs"
+
 func (p *Pack) name() string {
-	return fmt.Sprintf("packs/%012d-%012d-%x.pack", p.After, p.Last, p.Contents.Sum[:16])
+	return fmt.Sprintf("%s/%012d-%012d-%x.pack", packsDir, p.After, p.Last, p.Contents.Sum[:16])
 }
 
 // Size is that of the file.

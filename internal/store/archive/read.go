@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"io"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"sort"
 	"time"
@@ -19,6 +20,8 @@ import (
 const (
 	mostCachedBytes = 512 << 10
 	scanBytes       = 8 << 20 // of pages that follow each other are fetched at once
+	// mostFetchedBytes is far over any true page or index. A pack that one liar has marked could ask for any amount.
+	mostFetchedBytes = 256 << 20
 )
 
 // Store returns once the archive has given back the whole pack. It writes the file only if no sound copy is there.
@@ -51,6 +54,18 @@ func (a *Archive) Sample(ctx context.Context, p *Pack) error {
 		_, err = a.fetch(ctx, p, pages[rand.N(len(pages))])
 	}
 	return a.counted(err)
+}
+
+// Missing returns the names of those of these packs that have no file in the archive.
+func (a *Archive) Missing(ctx context.Context, packs []*Pack) (missing []string, _ error) {
+	names, err := a.list(ctx, packsDir)
+	slices.Sort(names)
+	for _, p := range packs {
+		if _, isThere := slices.BinarySearch(names, path.Base(p.name())); !isThere {
+			missing = append(missing, a.path(p.name()))
+		}
+	}
+	return missing, err
 }
 
 // Index returns all of a pack's [Keys].
@@ -168,9 +183,13 @@ func (a *Archive) fetchContents(ctx context.Context, p *Pack) (*contents, error)
 // fetch returns some pages, joined.
 func (a *Archive) fetch(ctx context.Context, p *Pack, pages ...Extent) ([]byte, error) {
 	var all [][]byte
+	room := mostFetchedBytes
 	err := a.scan(ctx, p, pages, func(packed []byte) error {
+		if size, err := s2.DecodedLen(packed); err != nil || size > room {
+			return errDamaged
+		}
 		page, err := s2.Decode(nil, packed)
-		all = append(all, page)
+		all, room = append(all, page), room-len(page)
 		return err
 	})
 	return slices.Concat(all...), err
@@ -183,10 +202,14 @@ func (a *Archive) scan(ctx context.Context, p *Pack, pages []Extent, visit func(
 		for n < len(pages) && pages[n].end()-from <= scanBytes {
 			n++
 		}
-		got, err := a.get(ctx, p.name(), from, pages[n-1].end()-from)
+		size := pages[n-1].end() - from
+		if from < 0 || size < 0 || size > mostFetchedBytes {
+			return failure(p.name(), errDamaged)
+		}
+		got, err := a.get(ctx, p.name(), from, size)
 		if err != nil {
 			return err
-		} else if int64(len(got)) != pages[n-1].end()-from {
+		} else if int64(len(got)) != size {
 			return failure(p.name(), errDamaged)
 		}
 		for _, at := range pages[:n] {
