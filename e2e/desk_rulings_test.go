@@ -62,6 +62,32 @@ func aClaimIsRetriedFromItsQueue(l lab) {
 	b.await(queueText("To retry"), "To retry 0")
 }
 
+// A queue shows eight claims, and then asks the node for their count.
+func aLongQueueIsCountedOrToldOf(l lab) {
+	holder, token := client.NewHolder()
+	l.insure("port_closure", client.Policy{ID: "longnes", Holder: holder})
+	claimant := l.clientOf(token)
+	first := l.unresolvedOn(claimant, "longnes", "LONG")
+	ids := []string{first}
+	for i := range 8 {
+		q, err := claimant.Ask(l.ctx, "longnes", fmt.Sprint("LONG-", i), []byte(`{"incident":"squall"}`))
+		l.check(err)
+		ids = append(ids, q.ID)
+	}
+	for _, id := range ids {
+		l.wait(id, client.UntilFinal)
+	}
+	b := l.signIn(l.Info.Nodes[0].URL, token)
+	b.visit("queues")
+	b.await(queueText("To retry"), "To retry 9")
+
+	b.eval(`window.format = Number.prototype.toLocaleString, addEventListener("error", event => event.preventDefault()),
+		Number.prototype.toLocaleString = () => { throw new Error("planted") }`)
+	b.see("could not draw this page", "out of date")
+	b.eval(`Number.prototype.toLocaleString = window.format`)
+	b.await(`document.getElementById("stale").textContent === ""`, "true")
+}
+
 func anAdjusterIsNamedAndRulesInTheDesk(l lab) {
 	holder, token := client.NewHolder()
 	l.insure("port_closure", client.Policy{ID: "rulham", Holder: holder})

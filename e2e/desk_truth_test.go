@@ -34,6 +34,7 @@ func TestTheDeskStatesNothingFalse(t *testing.T) {
 		"cover has its last day and its gaps":     coverHasItsLastDayAndItsGaps,
 		"an asker sees true counts":               anAskerSeesTrueCounts,
 		"a window that closes first is queued":    aWindowThatClosesFirstIsQueued,
+		"a long queue is counted, or is told of":  aLongQueueIsCountedOrToldOf,
 		"a stranger fills no queue":               aStrangerFillsNoQueue,
 		"a day with no midnight ends on time":     aDayWithNoMidnightEndsOnTime,
 		"a quoted site is not called unheard":     aQuotedSiteIsNotCalledUnheard,

@@ -110,6 +110,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [segments](segments.md) | Append history to files, name hearings by digest, and find ids without filters. |
 | [shelf](shelf.md) | Keep on disk only the shelf of the saved checkpoint, and seal it by a sum that needs no rereading. |
 | [archive](archive.md) | Move old history to a folder or a bucket that nobody need trust. |
+| [packs-as-donors](packs-as-donors.md) | A node checks anybody's pack against the seals, with the code that checks a peer's history. |
 | [lists](lists.md) | Add results up by class in a tree, and let lists and totals read only what they want. |
 | [long-windows](long-windows.md) | Read the questions of ending windows ahead, and let the shelf grow to 14 million. |
 | [leaping](leaping.md) | Let an empty disk vote once it has the sealed ids, and fetch old results afterward. |

@@ -62,6 +62,9 @@ func Read(file []byte, template *contract.Template, format Format) (*Book, error
 		return nil, err
 	}
 	b.header.fewestCells = sync.OnceValue(b.fewestCells)
+	if err := b.header.checkTitles(b.text); err != nil {
+		return nil, err
+	}
 	rowWith := map[string]int{}
 	for r := range b.rows {
 		b.Rows++

@@ -164,3 +164,47 @@ func TestASplitCellIsRefusedThoughTheLastColumnIsEmpty(t *testing.T) {
 		t.Errorf("it gives %v", err)
 	}
 }
+
+func TestAPolicyAboveTheHeaderIsNotTakenForATitle(t *testing.T) {
+	header, row, _ := strings.Cut(clean, "\n")
+	for _, above := range []string{
+		row, "A title\n" + row, "#" + row, strings.Replace(row, "25000", "lots", 1),
+		"008,,,http://a.example http://b.example,Bern,5,,,,,\n",
+	} {
+		file := above + header + "\n" + strings.Replace(row, "007", "009", 1)
+		if _, err := read(t, file, format{}); err == nil || !strings.Contains(err.Error(), "above the header") {
+			t.Errorf("%q gives %v", file, err)
+		}
+	}
+	if _, err := read(t, "Renewals,8 Jan,,\nid,cover_until,payout,town\n007,2027-12-31,,\n", format{Partial: true}); err != nil {
+		t.Errorf("a title over a narrow file gives %v", err)
+	}
+}
+
+func TestAListWithTwoReadingsIsRefused(t *testing.T) {
+	template, err := contract.Parse([]byte(strings.Replace(cover, "params:\n", "params:\n  tiers: {type: list, of: number}\n  words: {type: list, of: {type: text, max: 20}}\n", 1)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct{ column, cell, decimal, want string }{
+		{"tiers", "100 200 300", "", "[100,200,300]"},
+		{"tiers", "0 0.5", "", "[0,0.5]"},
+		{"tiers", "1,5 2,5", ",", "[1.5,2.5]"},
+		{"tiers", "1,000 2,500", ".", "[1000,2500]"},
+		{"tiers", "1\u00a0000 2\u00a0500", "", "[1000,2500]"},
+		{"words", `[""a,b""]`, "", `["a,b"]`},
+		{"tiers", "100,200,300", "", ""},
+		{"tiers", "100,200,300", ".", ""},
+		{"tiers", "24,48,120", "", ""},
+		{"tiers", "1 000 2 500", "", ""},
+		{"words", "a,b", "", ""},
+		{"words", "a|b c", ",", ""},
+	} {
+		b, err := Read([]byte("id,"+c.column+"\n007,\""+c.cell+"\"\n"), template, format{Decimal: c.decimal, Partial: true})
+		if err != nil {
+			t.Fatal(err)
+		} else if got := string(encode(b.Policies)); (c.want == "") != (b.Err() != nil) || !strings.Contains(got, c.want) {
+			t.Errorf("%q gives %s, and %v", c.cell, got, b.Err())
+		}
+	}
+}

@@ -37,18 +37,16 @@ func newCellReader(template *contract.Template, format Format) (r cellReader, er
 	return r, nil
 }
 
-// partedOtherwise finds a list whose items have commas or the like between them.
-var partedOtherwise = regexp.MustCompile(`[,;|](\s|$|https?:)`)
-
 func (r cellReader) param(p contract.Param, cell string) (json.RawMessage, error) {
 	if p.Type != "list" || strings.HasPrefix(cell, "[") || p.Item.Type == "object" {
 		return r.value(p.Arg, cell)
 	}
-	if partedOtherwise.MatchString(cell) {
-		return nil, errors.New("is a list; part its items by spaces alone, or write it as JSON")
+	texts := r.items(p.Item, cell)
+	if texts == nil {
+		return nil, errors.New("is a list; part its items by spaces alone, with no marks of thousands, or write it as JSON")
 	}
 	var items []json.RawMessage
-	for text := range strings.FieldsSeq(cell) {
+	for _, text := range texts {
 		item, err := r.value(p.Item, text)
 		if err != nil {
 			return nil, fmt.Errorf("has the item %.60q, which %w", text, err)
@@ -56,6 +54,32 @@ func (r cellReader) param(p contract.Param, cell string) (json.RawMessage, error
 		items = append(items, item)
 	}
 	return encode(items), nil
+}
+
+var (
+	partedOtherwise = regexp.MustCompile(`[,;|](\s|$|https?:)`)
+	looseThousands  = regexp.MustCompile(`\s0\d\d\b`) // as in 1 000
+)
+
+// items parts a list at its spaces. It returns nil if the list could be parted in another way.
+func (r cellReader) items(declared contract.Arg, cell string) []string {
+	texts, marks := strings.Fields(cell), ",;|"
+	switch declared.Type {
+	case "url":
+		marks = "" // An address may have any of them.
+	case "int", "number":
+		if looseThousands.MatchString(cell) {
+			return nil
+		}
+		texts = strings.FieldsFunc(cell, func(c rune) bool { return c <= ' ' }) // A space that does not break is a mark of thousands.
+		if r.decimal == notation.Comma || r.decimal == notation.Point && len(texts) > 1 {
+			marks = ";|"
+		}
+	}
+	if partedOtherwise.MatchString(cell) || strings.ContainsAny(cell, marks) {
+		return nil
+	}
+	return texts
 }
 
 func (r cellReader) value(declared contract.Arg, cell string) (_ json.RawMessage, err error) {

@@ -2,6 +2,7 @@ package book
 
 import (
 	"cmp"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"regexp"
@@ -62,6 +63,38 @@ func findHeader(text []byte, template *contract.Template, format Format) (*heade
 			"save the sheet as CSV in UTF-8, or name its encoding with --encoding", headerLines, known.required())
 	}
 	return best, best.bind(known)
+}
+
+var lineEnd = regexp.MustCompile(`\r\n?|\n`)
+
+// checkTitles refuses a line above the header that may be a policy, as after a sheet was sorted with its header.
+func (h *header) checkTitles(text []byte) error {
+	lines := lineEnd.Split(string(text[:min(len(text), headerBytes)]), h.row)
+	for i, line := range lines[:len(lines)-1] {
+		reader := csv.NewReader(strings.NewReader(line))
+		reader.Comma, reader.LazyQuotes = h.separator, true
+		cells, _ := reader.Read() // An empty line has none.
+		if h.mayBePolicy(cells) {
+			return RejectedRow{Row: i + 1, Cause: fmt.Sprintf("it looks like a policy, and is above the header, which is row %d; move the header to the top, or delete this row if it is a title", h.row)}
+		}
+	}
+	return nil
+}
+
+// mayBePolicy is true of cells that fill most of the columns, or that can be read as a policy with more than an id.
+func (h *header) mayBePolicy(cells []string) bool {
+	filled := 0
+	for i := range cells {
+		cells[i] = strings.TrimSpace(cells[i])
+		if cells[i] != "" {
+			filled++
+		}
+	}
+	if filled < 2 {
+		return filled == 1 && len(h.headings) == 1 && !strings.ContainsAny(cells[0], " =")
+	}
+	_, fault := h.read(row{cells: cells})
+	return fault == nil || 2*filled > len(h.headings)
 }
 
 func (h *header) bind(known *fields) error {

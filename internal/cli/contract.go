@@ -124,7 +124,7 @@ func contractCreateCommand() *cobra.Command {
 	cmd.Flags().StringVar(&one.Currency, "currency", "", "of its amounts, such as EUR")
 	cmd.Flags().StringVar(&metadata, "metadata", "", "a JSON object of your own, which comes back with each of its questions")
 	policyFlags(cmd, &one, &every)
-	for _, name := range []string{"asker", "appellant", "holder", "public", "currency", "metadata"} {
+	for _, name := range []string{"asker", "appellant", "adjuster", "holder", "public", "currency", "metadata"} {
 		cmd.MarkFlagsMutuallyExclusive("from", name)
 	}
 	return cmd

@@ -1006,3 +1006,17 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [W12](W12-an-appeal-past-the-allowance.md): an appeal past the allowance was told to wait for too long
 - [W36](W36-two-sizes-for-a-template.md): a template of the size that the API states was refused
 - [WATCH1](WATCH1-skipped-sites-hid-a-correction.md): the sites that seats had not waited for kept a watch from following a correction
+
+## Found in b06ceb11, and in its fixes
+
+- [DAILY1](DAILY1-a-backup-replaced-another.md): `backup` destroyed the backup of other keys, and said "Saved"
+- [VAULT4](VAULT4-a-killed-backup-kept-old-shares.md): a killed backup left old shares in the backup's folder for good
+- [CLUE3](CLUE3-an-old-share-survived.md): a leaver said that its shares were destroyed, and kept one
+- [CLUE4](CLUE4-a-failed-read-passed-for-no-votes.md): one failed read made `restore` delete a `signed` that showed votes
+- [VAULT1](VAULT1-new-keys-lost-the-archived-votes.md): replacing a validator's keys lost every old vote in its archive
+- [VAULT8](VAULT8-a-node-dropped-its-copy-before-keep.md): a node that had been off dropped its own copies long before `keep`
+- [VAULT7](VAULT7-doctor-passed-an-empty-archive.md): `doctor` said "ok" of an archive that had lost everything
+- [WIRE6](WIRE6-create-from-dropped-the-adjuster.md): `contract create --from FILE --adjuster NAME` made the policies with no adjuster
+- [WIRE7](WIRE7-a-list-with-commas-became-one-number.md): an import read the list `100,200,300` as one number
+- [WIRE14](WIRE14-rows-above-the-header-were-dropped.md): an import dropped the policies that stood above the header
+- [FRONT1](FRONT1-queues-froze.md): the desk's Queues page froze, and looked current

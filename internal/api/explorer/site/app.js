@@ -48,12 +48,18 @@ let shown, shownPath, failure;
 let doubt; // why the page may be out of date
 let typed = {}; // the field that is being typed in, and the address that goes with it
 
+// An error in a view leaves the last one showing, so it is told, and the next refresh tries again.
 function draw() {
   document.title = `${shown.title} · Tallyhall`;
   const hadFocus = main.contains(document.activeElement);
-  patch(main, el("main", typeof shown.view === "function" ? shown.view() : shown.view));
+  try {
+    patch(main, el("main", typeof shown.view === "function" ? shown.view() : shown.view));
+    doubt = (failure ?? failedLoad())?.message;
+  } catch (error) {
+    doubt = "The desk could not draw this page";
+    reportError(error);
+  }
   if (hadFocus && !main.contains(document.activeElement)) main.focus({ preventScroll: true }); // Its button has gone.
-  doubt = (failure ?? failedLoad())?.message;
   warn();
 }
 

@@ -78,7 +78,7 @@ function queue({ title, about, filter, load = named => latest(filter(), named), 
   const own = lazily(title, () => load(false)), others = lazily(title + " of others", () => load(true));
   const mine = own?.questions.slice(0, shown) ?? [], theirs = payersInTurn(others?.questions ?? []).slice(0, shown), listed = mine.length + theirs.length, loaded = own && others;
   const sum = own?.sum || mine.length === shown && totals(title + " in all", () => ownOnly(filter())) || { count: mine.length, next: own?.next };
-  const unread = sum.next || others?.next, size = number(sum.count + (others?.sum.count ?? 0)) + (unread ? "+" : "");
+  const unread = sum.next || others?.next, size = number(Number(sum.count) + (others?.sum.count ?? 0)) + (unread ? "+" : "");
   return el("section.card.queue",
     el("div.masthead", el("h2", title, " ", loaded && badge(size, listed ? "warn" : "plain")), (listed > 0 || unread) && link("claims?payer=any&show=" + more, moreText)),
     el("p.faint", listed ? about : !loaded ? "Looking…" : unread ? "There are none among the latest." : "There are none."),
