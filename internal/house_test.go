@@ -48,7 +48,7 @@ var mayKnow = map[string]string{
 	"model":            "config errand",
 	"model/gather":     "",
 	"seal":             "record",
-	"epoch":            "record hall seal strictjson",
+	"epoch":            "record contract hall seal strictjson",
 	"store/pebblefs":   "durable",
 	"order":            "durable signatures store/pebblefs fairqueue",
 	"sums":             "record client",

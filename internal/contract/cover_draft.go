@@ -14,7 +14,7 @@ func (c Cover) Draft(args []byte, about time.Time) *Draft {
 	if asCase.template.subjectReadsClock() {
 		return (*Draft)(asCase)
 	}
-	if subject, err := asCase.Subject(); err == nil {
+	if subject, err := asCase.MarkedSubject(); err == nil {
 		asCase.subject = &subject
 	}
 	return (*Draft)(asCase)

@@ -17,8 +17,12 @@ const maxLinks = 64
 type Subject struct {
 	Key   [16]byte // of the template, the prompt, the sources, the links and all else that a seat's answer depends on
 	Pages [16]byte // of the sources alone
+}
 
-	Marks [maxSources]PageMark `cbor:"-"` // of each source's address
+// A MarkedSubject also has a mark for each source's address. The marks are never saved, so they are always taken from the case.
+type MarkedSubject struct {
+	Subject
+	Marks [maxSources]PageMark
 }
 
 // A PageMark stands for an address, where it does no great harm to take one for another.
@@ -28,6 +32,12 @@ var briefs = sync.Pool{New: func() any { return new(Brief) }}
 
 // Subject returns the case's subject. It fails if [Case.Brief] would.
 func (c *Case) Subject() (Subject, error) {
+	marked, err := c.MarkedSubject()
+	return marked.Subject, err
+}
+
+// MarkedSubject is [Case.Subject], with the marks. Links do not change those.
+func (c *Case) MarkedSubject() (MarkedSubject, error) {
 	if c.subject != nil {
 		return *c.subject, nil
 	}
@@ -35,13 +45,13 @@ func (c *Case) Subject() (Subject, error) {
 }
 
 // subjectUnder takes the digest that stands for the template.
-func (c *Case) subjectUnder(template *[32]byte) (Subject, error) {
+func (c *Case) subjectUnder(template *[32]byte) (MarkedSubject, error) {
 	t, s := c.template, c.scope()
 	b := briefs.Get().(*Brief)
 	defer briefs.Put(b)
 	*b = Brief{Sources: b.Sources[:0], Voices: b.Voices[:0], readings: b.readings[:0]}
 	if err := c.brief(b, s); err != nil {
-		return Subject{}, err
+		return MarkedSubject{}, err
 	}
 	text := make([]byte, 0, 1024)
 	var marks [maxSources]PageMark
@@ -83,7 +93,7 @@ func (c *Case) subjectUnder(template *[32]byte) (Subject, error) {
 		}
 		moment, err := p.evalTime(s)
 		if err != nil {
-			return Subject{}, err
+			return MarkedSubject{}, err
 		}
 		if c.asked.Before(moment) {
 			moment = time.Time{}
@@ -91,7 +101,7 @@ func (c *Case) subjectUnder(template *[32]byte) (Subject, error) {
 		text = appendTime(text, moment)
 	}
 	key := sha.Sum(text, nil)
-	return Subject{Key: [16]byte(key[:]), Pages: [16]byte(pages[:]), Marks: marks}, nil
+	return MarkedSubject{Subject{Key: [16]byte(key[:]), Pages: [16]byte(pages[:])}, marks}, nil
 }
 
 // Course returns what two cases must share, besides their subject on one day, to have the same on every other.

@@ -149,10 +149,10 @@ type Case struct {
 	known    atomic.Uint32 // its [panel], once that has been worked out
 	asked    time.Time
 	args     packedFields
-	links    []string // sorted
-	subject  *Subject // if it was drafted; a copy has none
-	begun    *[]int64 // see [Case.WithBegun]
-	awarded  awarded  // under its first terms
+	links    []string       // sorted
+	subject  *MarkedSubject // if it was drafted; a copy has none
+	begun    *[]int64       // see [Case.WithBegun]
+	awarded  awarded        // under its first terms
 }
 
 // Ask checks a question's args, a JSON object. It evaluates nothing. The case keeps c,

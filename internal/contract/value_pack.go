@@ -194,10 +194,11 @@ func (t *Template) unpackFields(u *unpacker, withText bool) Answer {
 		return a
 	}
 	a, err := t.checkWith(worded, !isShort)
-	if err == nil && isShort {
+	// Other bytes may give a value that packs alike. Were that kept, it would stand for the honest statement too.
+	u.failed = err != nil || !withText && a.body.stated != stated
+	if !u.failed && isShort {
 		statements.keep(a)
 	}
-	u.failed = err != nil
 	return a
 }
 
@@ -272,7 +273,11 @@ func (u *unpacker) read(s *shape) ref.Val {
 	case timeKind:
 		return timestamp(time.Unix(u.signed(), 0))
 	case durationKind:
-		return types.Duration{Duration: time.Duration(u.signed()) * time.Second}
+		seconds := u.signed()
+		if seconds < 0 || seconds > int64(maxDuration/time.Second) { // It could overflow, and so come back into range.
+			return nil
+		}
+		return types.Duration{Duration: time.Duration(seconds) * time.Second}
 	case choiceKind:
 		return types.String(s.choices[int(u.take(1)[0])%len(s.choices)])
 	case objectKind:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -25,9 +26,11 @@ var behaviour string
 // Behaviour is the digest of what these rules make of a recorded log. TestRulesMatchTheirFingerprint keeps it true.
 func Behaviour() string { return strings.TrimSpace(behaviour) }
 
-// Fingerprint names the rules that this program runs. Nodes talk only to peers that have the same.
-func Fingerprint() string {
-	digest := record.Hash("rules", record.Number(Version), record.Number(record.Version), []byte(Behaviour()))
+// Fingerprint names the rules that this program runs, and the tables that it was built with. Nodes talk only to peers that have the same.
+func Fingerprint() string { return fingerprintWith(contract.Tables()) }
+
+func fingerprintWith(tables []string) string {
+	digest := record.Hash("rules", record.Number(Version), record.Number(record.Version), []byte(Behaviour()), record.Encode(tables))
 	return fmt.Sprintf("%d-%x", Version, digest[:6])
 }
 

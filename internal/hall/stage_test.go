@@ -146,18 +146,20 @@ func must[T any](v T, err error) T {
 func (s *stage) host() hall.Host {
 	trusting := accounts.Host{Signed: func(*record.Request, ed25519.PublicKey) bool { return true }, Parse: contracttest.Parse}
 	if s.hall == nil { // A twin works in turn.
-		trusting.Spread = func(jobs int, do func(int)) {
-			var all sync.WaitGroup
-			for job := range jobs {
-				all.Go(func() { do(job) })
-			}
-			all.Wait()
-		}
+		trusting.Spread = sideBySide
 	}
 	if s.cold {
 		trusting.Parse = contract.Parse
 	}
 	return hall.Host{Host: trusting, Archive: s, Serves: func(record.Validator) bool { return true }}
+}
+
+func sideBySide(jobs int, do func(job int)) {
+	var all sync.WaitGroup
+	for job := range jobs {
+		all.Go(func() { do(job) })
+	}
+	all.Wait()
 }
 
 func (s *stage) Ended(id record.QuestionID, request record.Digest) (same, ok bool) {

@@ -24,15 +24,16 @@ func (k *Kernel) Foresee(id record.QuestionID, a certificate.Appeal, payer strin
 	r := &q.state.Record
 	a.Filed, r.Appeals = k.state.Now, slices.Clip(r.Appeals)
 	r.File(a)
-	subject, err := q.asked.WithLinks(r.Cited()).Subject()
+	subject, err := q.asked.WithLinks(r.Cited()).MarkedSubject()
 	if err != nil || k.host.Books.NeedsMove(r) != "" {
 		return nil
 	}
-	(&Kernel{View: k.View}).recall(q, &subject) // It needs room of its own to work in.
+	q.folder = new(*q.folder)
+	(&Kernel{View: k.View}).recall(q, &subject) // It needs room of its own to work in, and notes in the folder what it has read.
 
 	h := &Hearing{caller: payer}
 	h.state.Record, h.state.Origin = certificate.Hearing{Subject: subject.Key, Called: k.state.Now, Draw: draw}, q.origin()
-	h.state.Origin.Subject, h.state.Origin.LinksDue, h.waiting = subject, q.LinksDue(), []*Question{q}
+	h.state.Origin.Subject, h.state.Origin.LinksDue, h.waiting = subject.Subject, q.LinksDue(), []*Question{q}
 	h.noteOrigin()
 	h.furnish(k.Roster(), q.asked)
 	return h

@@ -50,7 +50,7 @@ func (k *Kernel) pagesOf(q *Question) []byte {
 }
 
 // sourcesOf returns those of a subject's sources that are among some marks.
-func sourcesOf(subject *contract.Subject, marks []byte) (sources record.Sources) {
+func sourcesOf(subject *contract.MarkedSubject, marks []byte) (sources record.Sources) {
 	owned := subject.Marks[:]
 	for len(marks) > 0 && len(owned) > 0 && owned[len(owned)-1] == (contract.PageMark{}) { // Most subjects have only a few.
 		owned = owned[:len(owned)-1]
@@ -65,15 +65,18 @@ func sourcesOf(subject *contract.Subject, marks []byte) (sources record.Sources)
 	return sources
 }
 
-// recall gives a question what its policy knows of its pages, and the articles that may fall within its dates.
-func (k *Kernel) recall(q *Question, subject *contract.Subject) {
-	q.state.Known, q.state.Recalled = 0, nil
-	if q.state.Record.Limits.Check {
-		return
+// recall gives a question what its policy knows of its pages and its articles.
+func (k *Kernel) recall(q *Question, subject *contract.MarkedSubject) {
+	q.state.Known, q.state.Recalled = 0, k.articlesFor(q)
+	if !q.state.Record.Limits.Check {
+		q.state.Known = sourcesOf(subject, k.pagesOf(q))
 	}
-	q.state.Known = sourcesOf(subject, k.pagesOf(q))
-	if t := q.asked.Template(); !t.TakesLinks() && !t.HasPrimary() {
-		return
+}
+
+// articlesFor returns those of its policy's articles that may fall within a question's dates.
+func (k *View) articlesFor(q *Question) (recalled []Recalled) {
+	if t := q.asked.Template(); q.state.Record.Limits.Check || !t.TakesLinks() && !t.HasPrimary() {
+		return nil
 	}
 	brief, _ := q.asked.Brief() // It has a subject.
 	weighed := q.state.Record.Weighed()
@@ -92,9 +95,10 @@ func (k *Kernel) recall(q *Question, subject *contract.Subject) {
 		binds := a.Opposes && q.mayRise() || a.Overturns && q.state.Record.InReview()
 		mayExpire := !binds && slices.Contains(weighed, a.Address)
 		if matters && !mayExpire && !slices.Contains(brief.Sources, a.Address) {
-			q.state.Recalled = onceWith(q.state.Recalled, a)
+			recalled = onceWith(recalled, a)
 		}
 	}
+	return recalled
 }
 
 // mayRise reports whether the articles that an appealed answer rests on are what keeps its award down.
@@ -126,7 +130,7 @@ func (k *Kernel) memorisePages(q *Question, h *Hearing, r *certificate.Round, ma
 	if read&^q.state.Known == 0 && gone == 0 {
 		return
 	}
-	subject, _ := q.asked.Subject() // It has one.
+	subject, _ := q.asked.MarkedSubject() // It has one.
 	key, before := q.keyIn(pagesTable), k.pagesOf(q)
 	marks := make([]byte, 0, len(before)+markBytes*bits.OnesCount16(uint16(read)))
 	for source := range subject.Marks {

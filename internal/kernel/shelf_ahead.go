@@ -100,12 +100,16 @@ func (k *Kernel) readDocket(d *dueDocket, clock certificate.Clock, caseOf CaseOf
 	}
 }
 
-// Expect takes what [Kernel.ReadDue] has read since the last block. Only the View may be in use meanwhile.
-func (k *Kernel) Expect(read *DueShelf) {
+// Expect keeps for the next block what [Kernel.ReadDue] has read since the last. It may run beside whatever only reads, since none of that sees it.
+func (k *Kernel) Expect(read *DueShelf) { k.expected = read }
+
+// takeExpected begins a block.
+func (k *Kernel) takeExpected() {
+	read := k.expected
 	if read == nil {
 		return
 	}
-	k.readAhead = *read
+	k.readAhead, k.expected = *read, nil
 	for _, asked := range read.asked {
 		asked.folder.onShelf, asked.folder.knowsShelf = asked.docket, true
 	}

@@ -3,6 +3,14 @@
 Most of these were reproduced by independent reviews, or found in attacking a fix. Each page says who found one, if that was recorded, how it showed, what caused it, how it was fixed and at what cost,
 and which test shows it. Those that are still open are in the [known issues](../../README.md#known-issues). The letters say which review's series a bug is in.
 
+## Nodes that came to differ
+
+- [CLUE1](CLUE1-a-refused-vote-stays-in-a-cache.md): one lying validator changed a payment, respelled results and split the network (also CLUE2 and CLUE13)
+- [JURY5](JURY5-an-appeal-during-a-review.md): an appeal during a review spoiled its record, and a restart then stopped the network
+- [JURY6](JURY6-a-restart-forgets-a-subjects-pages.md): a restarted validator computed another state, and halted
+- [RACE1](RACE1-reading-ahead-beside-foreseeing.md): the shelf was read ahead into memory that others were reading
+- [TABLE1](TABLE1-two-builds-with-one-fingerprint.md): two builds could have one fingerprint and different rules
+
 ## Counts, appeals and hearings
 
 - [H1](H1-claims-behind-a-parked-appeal.md): claims behind a parked appeal filled the hall, and none ever ended

@@ -16,6 +16,7 @@ import (
 	export "github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/contract"
 	rules "github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/liar"
@@ -138,6 +139,7 @@ func (r *recording) behaviour() string {
 		Archive: ended, Serves: func(record.Validator) bool { return false },
 		Host: accounts.Host{Signed: func(r *record.Request, _ ed25519.PublicKey) bool { return !liar.Forged(r) }},
 	}))
+	sum.Write(record.Encode(contract.Tables())) // A recorded log meets few of their entries.
 	for _, b := range r.Blocks {
 		b.Block.Time = time.Unix(0, b.Nanos)
 		for _, batch := range b.Block.Batches {
