@@ -132,7 +132,9 @@ func rewriteKeysCommand(verb, short string, rewrite func(dir string) error) *cob
 				return err
 			}
 			defer lock.Close()
-			if err := rewrite(dir); err != nil {
+			if err := home.CheckSecrets(dir); err != nil { // A share that is away would stay as it is.
+				return err
+			} else if err := rewrite(dir); err != nil {
 				return err
 			}
 			p := printerOf(cmd)

@@ -35,6 +35,10 @@ func (b backup) save(ctx context.Context) (err error) {
 	earlier, err := custody.EarlierAt(h, b.file)
 	if err != nil {
 		return b.refusal(err)
+	} else if earlier.HasOtherSecrets {
+		if err := home.CheckSecrets(b.dir); err != nil {
+			return b.refusal(fmt.Errorf("its keys differ from those in %s, which cannot be shown to be sound: %v", b.dir, err))
+		}
 	}
 	write := func(w io.Writer) error { return b.write(ctx, h, earlier, w) }
 	if b.isFolder {

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/lab/cluster"
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
 func quietly(cmd *cobra.Command, args ...string) error {
@@ -104,4 +105,60 @@ func TestABackupRemovesWhatAKilledOneLeft(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func flip(path string, at func(content []byte) int) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	i := at(content)
+	content[i] = map[bool]byte{true: 'b', false: 'a'}[content[i] == 'a']
+	return os.WriteFile(path, content, 0o600)
+}
+
+// withItsShareApart gives a validator its share in a file of its own, as a change of validators does.
+func withItsShareApart(t *testing.T) *home.Home {
+	h := founded(t, "ours")[0].Home
+	needs(t, h.KeepShare(0, h.Keys.Seal))
+	h.Keys.Seal = seal.Secret{}
+	needs(t, home.WriteSecret(h.Dir, home.KeysFile, h.Keys))
+	return h
+}
+
+func TestKeysThatAreDamagedReplaceNoBackup(t *testing.T) {
+	passphrase := filepath.Join(t.TempDir(), "passphrase")
+	needs(t, os.WriteFile(passphrase, []byte("a long one"), 0o600))
+	t.Setenv(home.PassphraseVariable, passphrase)
+	for name, harm := range map[string]func(dir string) error{
+		"a damaged signing key": func(dir string) error {
+			return flip(filepath.Join(dir, home.KeysFile), func(b []byte) int { return bytes.Index(b, []byte("signing")) + 20 })
+		},
+		"a missing share": func(dir string) error { return os.RemoveAll(filepath.Join(dir, "shares")) },
+		"a damaged vault": func(dir string) error {
+			return flip(filepath.Join(dir, "vault.age"), func(b []byte) int { return len(b) - 1 })
+		},
+	} {
+		h, file := withItsShareApart(t), filepath.Join(t.TempDir(), "file")
+		if name == "a damaged vault" {
+			needs(t, home.Encrypt(h.Dir))
+		}
+		needs(t, backUp(file, h.Dir))
+		good, _ := os.ReadFile(file)
+		needs(t, harm(h.Dir))
+		err := backUp(file, h.Dir)
+		if now, _ := os.ReadFile(file); err == nil || !bytes.Equal(now, good) {
+			t.Errorf("with %s, the backup gave %v", name, err)
+		}
+	}
+}
+
+func TestKeysAreNotRewrittenWhileAShareIsAway(t *testing.T) {
+	h := withItsShareApart(t)
+	shares := filepath.Join(h.Dir, "shares")
+	needs(t, errors.Join(os.Rename(shares, shares+".disk"), os.Mkdir(shares, 0o700)))
+	if err := quietly(keysCommand(), "decrypt", "--dir", h.Dir); err == nil {
+		t.Error("it reports success")
+	}
+	needs(t, errors.Join(os.Remove(shares), os.Rename(shares+".disk", shares), quietly(keysCommand(), "decrypt", "--dir", h.Dir)))
 }

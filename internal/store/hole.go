@@ -110,6 +110,17 @@ func (s *Store) Fill(b Block) error {
 	if err := s.write(b, &hole); err != nil {
 		return err
 	}
+	return s.narrow(hole)
+}
+
+// narrow lets readers see a hole that has been written. It shows none to be filled until that is durable,
+// since an operator who sees the node ready may erase the only other copy.
+func (s *Store) narrow(hole Hole) error {
+	if s.Hole().Exists() && !hole.Exists() {
+		if err := s.Flush(); err != nil {
+			return err
+		}
+	}
 	s.hole.Store(&hole)
 	return nil
 }

@@ -115,6 +115,20 @@ func TestPowerLossWhileLeapingOrFillingLosesNothing(t *testing.T) {
 	})
 }
 
+func TestAHoleThatWasFilledStaysFilledAfterAPowerLoss(t *testing.T) {
+	t.Parallel()
+	p, disk := newPast(5, 34, 2), vfs.NewCrashableMem()
+	s := open(t, disk)
+	defer s.Close()
+	p.rejoin(t, s, 20)
+	p.fill(t, s, 34)
+	restarted := open(t, disk.CrashClone(vfs.CrashCloneCfg{}))
+	defer restarted.Close()
+	if hole := restarted.Hole(); hole.Exists() {
+		t.Errorf("it has the hole %+v again", hole)
+	}
+}
+
 func TestAStoreDoesNotLeapToAHistoryThatLacksItsResults(t *testing.T) {
 	t.Parallel()
 	givenUp, p, s := newPast(1, 40, 6), newPast(2, 40, 6), open(t, vfs.NewMem())

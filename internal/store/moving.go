@@ -287,8 +287,7 @@ func (s *Store) raiseFloor(index packIndex, held bool) error {
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return s.Fail(err)
 	}
-	s.hole.Store(&hole)
-	return nil
+	return s.narrow(hole)
 }
 
 func moveLists(batch *pebble.Batch, keys archive.Rows, held bool) (err error) {

@@ -1028,3 +1028,6 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [WIRE7](WIRE7-a-list-with-commas-became-one-number.md): an import read the list `100,200,300` as one number
 - [WIRE14](WIRE14-rows-above-the-header-were-dropped.md): an import dropped the policies that stood above the header
 - [FRONT1](FRONT1-queues-froze.md): the desk's Queues page froze, and looked current
+- [HELM1](HELM1-damaged-keys-replaced-the-only-good-backup.md): damaged keys replaced the only good backup, and so did a missing share (HELM2, HELM4)
+- [HELM5](HELM5-keys-decrypt-destroyed-the-key-to-a-share.md): `keys decrypt` destroyed the key to a share whose disk was not mounted
+- [READY1](READY1-a-ready-node-lost-what-it-had-fetched.md): a node that had become ready lost the history that it had just fetched

@@ -28,7 +28,7 @@ const (
 )
 
 func checkPeers(ctx context.Context, h *home.Home) Finding {
-	current, err := currentEpoch(h)
+	current, err := h.CurrentEpoch()
 	if err != nil {
 		return found(Failure, "remove epochs.json, and the node will write it again", "%v", err)
 	}

@@ -4,23 +4,11 @@ import (
 	"errors"
 	"io/fs"
 
-	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 )
 
-// currentEpoch is the newest that the node has seen begin, or else the one that let it in.
-func currentEpoch(h *home.Home) (*epoch.Epoch, error) {
-	chain, _, err := h.Epochs()
-	if err != nil {
-		return nil, err
-	} else if chain.Last().Number < h.First.Number {
-		return h.First, nil
-	}
-	return chain.Last(), nil
-}
-
 func checkShare(h *home.Home) Finding {
-	current, err := currentEpoch(h)
+	current, err := h.CurrentEpoch()
 	if err != nil {
 		return found(Failure, "remove epochs.json, and the node will write it again", "%v", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -22,6 +23,8 @@ import (
 type Contents struct {
 	HasData bool
 	End     order.End // of its log, or zero if it does not say
+	// HasOtherSecrets means that it has a file of keys or shares which the directory has not, byte for byte.
+	HasOtherSecrets bool
 }
 
 // ErrNotOurs is why a backup that can be read is not replaced.
@@ -32,6 +35,10 @@ type papers map[string][]byte
 
 var paperNames = []string{genesisFile, admissionFile, SettingsFile, FounderFile, vaultFile}
 
+func isSecret(name string) bool {
+	return name == KeysFile || name == FounderFile || name == vaultFile || path.Dir(name) == sharesDir
+}
+
 // Recognise fails unless a backup is shown to be this validator's own.
 func (h *Home) Recognise(backup io.Reader) (c Contents, _ error) {
 	theirs, ours, reachedData := papers{}, papers{}, errors.New("the data begins")
@@ -40,8 +47,13 @@ func (h *Home) Recognise(backup io.Reader) (c Contents, _ error) {
 			c.HasData = true
 			_, _ = fmt.Sscanf(header.PAXRecords[commentRecord], commentFormat, &c.End.Height, &c.End.Recovered) // An earlier release's has none.
 			return reachedData
-		} else if slices.Contains(paperNames, header.Name) {
-			theirs[header.Name], err = io.ReadAll(content)
+		} else if !slices.Contains(paperNames, header.Name) && !isSecret(header.Name) {
+			return nil
+		}
+		theirs[header.Name], err = io.ReadAll(content)
+		if isSecret(header.Name) {
+			own, unread := os.ReadFile(filepath.Join(h.Dir, header.Name))
+			c.HasOtherSecrets = c.HasOtherSecrets || unread != nil || !bytes.Equal(own, theirs[header.Name])
 		}
 		return err
 	})

@@ -16,6 +16,17 @@ import (
 // from that of epoch 1. It reads them afresh, since the node may be running.
 func (h *Home) Epochs() (epoch.Chain, [][]byte, error) { return h.readChain(epochsFile) }
 
+// CurrentEpoch is the newest that the node has seen begin, or else the one that let it in.
+func (h *Home) CurrentEpoch() (*epoch.Epoch, error) {
+	chain, _, err := h.Epochs()
+	if err != nil {
+		return nil, err
+	} else if chain.Last().Number < h.First.Number {
+		return h.First, nil
+	}
+	return chain.Last(), nil
+}
+
 // readChain checks a file of documents against the genesis. A missing file holds none.
 func (h *Home) readChain(name string) (epoch.Chain, [][]byte, error) {
 	var documents [][]byte

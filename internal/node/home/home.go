@@ -212,6 +212,8 @@ func (h *Home) check() error {
 		return fmt.Errorf("self is %d, but epoch %d has no such validator", self, h.First.Number)
 	case len(keys.Signing) != ed25519.PrivateKeySize || !h.First.Validators[self].Key.Equal(keys.Signing.Public()):
 		return fmt.Errorf("the signing key is not that of validator %d; is this the right genesis?", self)
+	case !keys.Signing.Equal(ed25519.NewKeyFromSeed(keys.Signing.Seed())): // Public only returns the half that is stored.
+		return fmt.Errorf("the signing key in %s is damaged; copy that file from a backup", KeysFile)
 	case keys.Seal != (seal.Secret{}) && keys.Seal.Public() != h.First.Seal.Members[self]:
 		return fmt.Errorf("the seal key is not that of validator %d; is this the right genesis?", self)
 	case len(keys.Salt) != 32:

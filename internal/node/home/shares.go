@@ -2,6 +2,7 @@ package home
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -62,6 +63,26 @@ func (h *Home) ReadShare(key seal.PublicKey) (seal.Secret, error) {
 	}
 	h.shares.Store(key, kept.Secret)
 	return kept.Secret, nil
+}
+
+// CheckSecrets reads a validator's keys from the disk, and fails unless it could sign and seal with them.
+// A node that is running has them in memory, so nothing else shows their loss until it starts again.
+func CheckSecrets(dir string) error {
+	if !exists(filepath.Join(dir, genesisFile)) {
+		return ReadSecret(dir, FounderFile, new(json.RawMessage))
+	}
+	h, err := Load(dir)
+	if err != nil {
+		return err
+	}
+	current, err := h.CurrentEpoch()
+	if err != nil || !h.ServesIn(current) {
+		return err
+	}
+	if _, err := h.ReadShare(current.Seal.Members[h.Settings.Self]); err != nil {
+		return fmt.Errorf("its share of epoch %d is missing or damaged; mount its disk, copy it from a backup, or finish the change with tallyhall change join: %w", current.Number, err)
+	}
+	return nil
 }
 
 // ForgetShares destroys every share up to an epoch but keep, which is zero for a

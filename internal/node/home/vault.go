@@ -33,6 +33,8 @@ const (
 // ErrNoPassphrase means that [PassphraseVariable] is not set.
 var ErrNoPassphrase = errors.New("set $" + PassphraseVariable + " to the name of a file that holds the passphrase")
 
+var errWrongPassphrase = errors.New("the passphrase is wrong")
+
 var unlocked sync.Map // *age.X25519Identity, by the content of its vault
 
 func passphrase() (string, error) {
@@ -73,7 +75,7 @@ func decrypting(r io.Reader) (io.Reader, error) {
 	}
 	plain, err := age.Decrypt(r, identity)
 	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
-		return nil, errors.New("the passphrase is wrong")
+		return nil, errWrongPassphrase
 	}
 	return plain, err
 }
@@ -258,5 +260,6 @@ func secretFiles(dir string) (names []string, _ error) {
 // IsLocked reports whether the keys are encrypted, and the passphrase at hand does not open them.
 func (h *Home) IsLocked() bool {
 	_, err := openVault(h.Dir)
-	return err != nil
+	_, unread := passphrase()
+	return err != nil && unread != nil || errors.Is(err, errWrongPassphrase)
 }
