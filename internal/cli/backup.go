@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -88,10 +89,19 @@ func restoreCommand() *cobra.Command {
 		Use:   "restore FOLDER|FILE --dir DIR",
 		Short: "Put a backup into a new directory, or its data into one that has lost that",
 		Long: `Restore puts a backup into DIR. If DIR still has its keys, only the data is restored,
-and the shares if it has none. It replaces no file, but the node will no longer rely on
+and any shares, settings, genesis or vault that it has lost. It replaces no file, but the node will no longer rely on
 a file "signed" that is there. Make sure that the old node is off before you start this one.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			p := printerOf(cmd)
+			lost, hasData, err := home.RestoreLost(args[0], dir)
+			if err != nil {
+				return err
+			} else if hasData {
+				return p.print(map[string]any{"dir": dir, "only_data": false, "only_files": lost}, func() {
+					fmt.Fprintf(p.out, "Restored %s, and kept the keys and the data that were there.\n", strings.Join(lost, " and "))
+				})
+			}
 			onlyData, err := home.RestoreFrom(args[0], dir)
 			if err != nil {
 				return err
@@ -100,7 +110,6 @@ a file "signed" that is there. Make sure that the old node is off before you sta
 			if onlyData {
 				restored = "Restored the data, and kept the keys and settings that were there. If the shares were lost too, it has the backup's: run tallyhall change join in the folder of each later change, oldest first."
 			}
-			p := printerOf(cmd)
 			return p.print(map[string]any{"dir": dir, "only_data": onlyData}, func() {
 				fmt.Fprintf(p.out, "%s\nThe node catches up before it votes or answers:\n  tallyhall node --dir %s\n", restored, dir)
 			})

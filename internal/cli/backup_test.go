@@ -162,3 +162,25 @@ func TestKeysAreNotRewrittenWhileAShareIsAway(t *testing.T) {
 	}
 	needs(t, errors.Join(os.Remove(shares), os.Rename(shares+".disk", shares), quietly(keysCommand(), "decrypt", "--dir", h.Dir)))
 }
+
+func TestARestoreBringsBackOneLostFileBesideTheData(t *testing.T) {
+	nodes, own, peers := founded(t, "ours"), filepath.Join(t.TempDir(), "own"), filepath.Join(t.TempDir(), "peers")
+	h := nodes[0].Home
+	needs(t, errors.Join(backUp(own, h.Dir), backUp(peers, nodes[1].Home.Dir), h.CheckFormat()))
+	for _, lost := range []string{home.SettingsFile, "genesis.json"} {
+		needs(t, os.Remove(filepath.Join(h.Dir, lost)))
+		if err := quietly(restoreCommand(), peers, "--dir", h.Dir); err == nil {
+			t.Errorf("%s was taken from another validator's backup", lost)
+		}
+		needs(t, errors.Join(quietly(restoreCommand(), own, "--dir", h.Dir), home.CheckSecrets(h.Dir)))
+	}
+}
+
+func TestAHalfWrittenShareStopsNoChangeOfPassphrase(t *testing.T) {
+	h := withItsShareApart(t)
+	shares, _ := filepath.Glob(filepath.Join(h.Dir, "shares", "*"))
+	needs(t, errors.Join(os.WriteFile(shares[0]+".new", nil, 0o600), quietly(keysCommand(), "decrypt", "--dir", h.Dir)))
+	if left, _ := filepath.Glob(filepath.Join(h.Dir, "shares", "*")); len(left) != 1 {
+		t.Errorf("it left %v", left)
+	}
+}

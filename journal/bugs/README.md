@@ -1031,3 +1031,5 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [HELM1](HELM1-damaged-keys-replaced-the-only-good-backup.md): damaged keys replaced the only good backup, and so did a missing share (HELM2, HELM4)
 - [HELM5](HELM5-keys-decrypt-destroyed-the-key-to-a-share.md): `keys decrypt` destroyed the key to a share whose disk was not mounted
 - [READY1](READY1-a-ready-node-lost-what-it-had-fetched.md): a node that had become ready lost the history that it had just fetched
+- [HELM3](HELM3-a-restore-left-out-the-lost-file.md): `restore` said "Restored", and left out the file that was lost
+- [HELM7](HELM7-a-full-disk-jammed-keys-encrypt.md): after one full disk, `keys encrypt` and `keys decrypt` never worked again

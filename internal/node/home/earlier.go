@@ -33,7 +33,7 @@ var ErrNotOurs = errors.New("it is the backup of other keys, or of another netwo
 // papers are the files that say whose a directory or a backup is. They come before any data, in the backups of every release.
 type papers map[string][]byte
 
-var paperNames = []string{genesisFile, admissionFile, SettingsFile, FounderFile, vaultFile}
+var paperNames = []string{genesisFile, admissionFile, SettingsFile, FounderFile, KeysFile, vaultFile}
 
 func isSecret(name string) bool {
 	return name == KeysFile || name == FounderFile || name == vaultFile || path.Dir(name) == sharesDir
@@ -41,7 +41,7 @@ func isSecret(name string) bool {
 
 // Recognise fails unless a backup is shown to be this validator's own.
 func (h *Home) Recognise(backup io.Reader) (c Contents, _ error) {
-	theirs, ours, reachedData := papers{}, papers{}, errors.New("the data begins")
+	theirs, reachedData := papers{}, errors.New("the data begins")
 	err := eachFile(backup, func(header *tar.Header, content io.Reader) (err error) {
 		if strings.HasPrefix(header.Name, dataDir+"/") {
 			c.HasData = true
@@ -60,10 +60,9 @@ func (h *Home) Recognise(backup io.Reader) (c Contents, _ error) {
 	if err != nil && err != reachedData {
 		return c, fmt.Errorf("it cannot be read as a backup: %v", err)
 	}
-	for _, name := range paperNames {
-		if ours[name], err = os.ReadFile(filepath.Join(h.Dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return c, err
-		}
+	ours, err := h.readPapers()
+	if err != nil {
+		return c, err
 	}
 	isOurs, err := theirs.areOf(ours)
 	if err != nil {
@@ -72,6 +71,18 @@ func (h *Home) Recognise(backup io.Reader) (c Contents, _ error) {
 		return c, ErrNotOurs
 	}
 	return c, nil
+}
+
+func (h *Home) readPapers() (papers, error) {
+	found := papers{}
+	for _, name := range paperNames {
+		file, err := os.ReadFile(filepath.Join(h.Dir, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		found[name] = file
+	}
+	return found, nil
 }
 
 // areOf compares two validators. In a network, a validator is its number in the epoch that let it in. Before that, it is its card.

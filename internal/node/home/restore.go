@@ -54,7 +54,7 @@ func restore(backup io.Reader, parts *Folder, dir string) (onlyData bool, _ erro
 		return false, err
 	}
 	defer lock.Close()
-	if err := h.checkDataHoldsOnly(func(_, name string) bool { return !isFormatFile(name) }); err != nil {
+	if err := h.checkHasNoData(); err != nil {
 		return false, err
 	}
 	if !exists(h.Data()) {
@@ -193,6 +193,11 @@ func (h *Home) lostFirstShare(backup *Home) (seal.Secret, error) {
 
 func hasShares(dir string) bool {
 	return slices.ContainsFunc(shareFiles(dir), func(name string) bool { return path.Ext(name) == ".json" })
+}
+
+// checkHasNoData passes what a restore that was cut short has left, since that lacks the marks of its format.
+func (h *Home) checkHasNoData() error {
+	return h.checkDataHoldsOnly(func(_, name string) bool { return !isFormatFile(name) })
 }
 
 func (h *Home) checkDataHoldsOnly(allowed func(place, name string) bool) error {

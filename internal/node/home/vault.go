@@ -26,8 +26,9 @@ import (
 const PassphraseVariable = "TALLYHALL_PASSPHRASE_FILE"
 
 const (
-	vaultFile = "vault.age"
-	ageHeader = "age-encryption.org/"
+	vaultFile   = "vault.age"
+	ageHeader   = "age-encryption.org/"
+	draftSuffix = ".new" // see [durable.Replace]
 )
 
 // ErrNoPassphrase means that [PassphraseVariable] is not set.
@@ -229,6 +230,14 @@ func rewriteSecrets(dir string, write func(name string, secret json.RawMessage) 
 	if err != nil {
 		return err
 	}
+	var drafts error // that a crash or a full disk has left
+	for _, name := range names {
+		drafts = errors.Join(drafts, destroy(filepath.Join(dir, strings.TrimSuffix(name, draftSuffix)+draftSuffix)))
+	}
+	if drafts != nil {
+		return drafts
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, draftSuffix) })
 	secrets := make([]json.RawMessage, len(names))
 	for i, name := range names {
 		if err := ReadSecret(dir, name, &secrets[i]); err != nil {
