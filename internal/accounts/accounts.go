@@ -60,7 +60,7 @@ type Host struct {
 	// Shelf holds what need not be in memory. Its contents are part of the state, and the
 	// caller checkpoints them. If it is nil, the books keep one in memory and in their snapshot.
 	Shelf shelving.Shelf
-	// Parse is [contract.Parse] for the templates of a snapshot, and defaults to it. A host that restores often may remember them.
+	// Parse reads every template. By default that is done by a new [contract.Memory], which only these books use.
 	Parse func(source []byte) (*contract.Template, error)
 	// Spread does some jobs, side by side if it can, and returns when all are done. A job may call it again. It may be nil.
 	Spread func(jobs int, do func(job int))
@@ -72,6 +72,7 @@ type Books struct {
 	host     Host
 	state
 	templates   templates
+	forms       formCache
 	ownShelf    *table // nil if the host has one
 	recent      recent
 	ahead       ahead
@@ -124,6 +125,10 @@ func New(settings Settings, host Host) *Books {
 	if host.Spread == nil {
 		b.host.Spread = inTurn
 	}
+	if host.Parse == nil {
+		b.host.Parse = contract.NewMemory().Parse
+	}
+	b.forms.byName = map[string]knownForm{}
 	b.Adopt(settings)
 	return b
 }

@@ -81,7 +81,7 @@ func (b *Books) considerOneOff(v *requestState) (Action, *Refusal) {
 	}
 	owner := v.account.Name
 	return v.costly(func() (Action, *Refusal) {
-		c, template, refusal := v.readOneOff(owner)
+		c, template, refusal := b.readOneOff(v, owner)
 		if refusal != nil {
 			return nil, refusal
 		}
@@ -102,7 +102,7 @@ func (b *Books) considerOneOff(v *requestState) (Action, *Refusal) {
 }
 
 // readOneOff refuses whatever would end the question as soon as it was asked.
-func (v *requestState) readOneOff(owner string) (*Contract, *Template, *Refusal) {
+func (b *Books) readOneOff(v *requestState, owner string) (*Contract, *Template, *Refusal) {
 	v.work += policyWork + 2*shelfWork + time.Duration(contract.Weight(v.Body))*byteWork
 	var asked record.OneOff
 	if err := strictjson.Unmarshal(v.Body, &asked); err != nil {
@@ -117,7 +117,7 @@ func (v *requestState) readOneOff(owner string) (*Contract, *Template, *Refusal)
 		return nil, nil, refusal
 	}
 	v.work += contract.ParseWork(form.source()) // The price cannot depend on what this node has parsed before.
-	template, err := formTemplate(c.Template)
+	template, err := b.formTemplate(c.Template)
 	if err == nil {
 		err = v.tryOneOff(template, c.History[0].Params)
 	}

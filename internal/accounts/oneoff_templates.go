@@ -9,12 +9,10 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// forms has the templates of one-off questions, by name. It is no part of the state. It keeps the latest few alive, and finds any other that is still in use.
+// A formCache has the templates of one-off questions, by name. It is no part of the state. It keeps the latest few alive, and finds any other that is still in use.
 //
 // Invariant: a name has only one parsed template at a time, as a published one has. Cases are compared
 // by their templates' addresses, so with two, what a node did would depend on what it had forgotten.
-var forms = formCache{byName: map[string]knownForm{}}
-
 type formCache struct {
 	mu      sync.Mutex
 	byName  map[string]knownForm
@@ -30,16 +28,16 @@ type knownForm struct {
 }
 
 // formTemplate parses outside the lock, so that the hall never waits for a request that is being vetted.
-func formTemplate(name string) (*Template, error) {
-	if t := forms.use(name, nil, nil); t != nil {
+func (b *Books) formTemplate(name string) (*Template, error) {
+	if t := b.forms.use(name, nil, nil); t != nil {
 		return t, nil
 	}
 	source := formNamed(name).source()
-	parsed, err := contract.Parse(source)
+	parsed, err := b.host.Parse(source)
 	if err != nil {
 		return nil, err
 	}
-	return forms.use(name, source, parsed), nil
+	return b.forms.use(name, source, parsed), nil
 }
 
 // use returns the template that has a name. If there is none, the one that is given gets the name, unless that is nil.

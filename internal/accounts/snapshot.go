@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -96,11 +95,7 @@ func (b *Books) restoreTemplate(snapshot []byte) (rest []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	parse := b.host.Parse
-	if parse == nil {
-		parse = contract.Parse
-	}
-	parsed, err := parse(stored.Source)
+	parsed, err := b.host.Parse(stored.Source)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", stored.Name, err)
 	}

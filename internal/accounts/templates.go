@@ -54,7 +54,7 @@ func (b *Books) Published(name string) *Template {
 // Template returns the template that a contract names.
 func (b *Books) Template(name string) *Template {
 	if record.IsOneOff(name) {
-		t, _ := formTemplate(name) // It was parsed when its question was taken.
+		t, _ := b.formTemplate(name) // It was parsed when its question was taken.
 		return t
 	}
 	return b.Published(name)
@@ -93,7 +93,7 @@ func (b *Books) considerPublish(v *requestState) (Action, *Refusal) {
 	v.work += contract.ParseWork(v.Body)
 	published := b.templates.all
 	return v.costly(func() (Action, *Refusal) {
-		parsed, err := contract.Parse(v.Body)
+		parsed, err := b.host.Parse(v.Body)
 		if err != nil {
 			return Refuse(Invalid, "source", "%v", err)
 		}

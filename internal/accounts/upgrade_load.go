@@ -70,7 +70,7 @@ func (b *Books) loadUntaken(r *stream.Untaken) {
 }
 
 func (b *Books) loadTemplate(was *stream.Template) error {
-	parsed, err := contract.Parse(was.Source)
+	parsed, err := b.host.Parse(was.Source)
 	if err != nil {
 		return fmt.Errorf("template %s: %w", was.Name, err)
 	}

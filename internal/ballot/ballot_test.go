@@ -32,7 +32,7 @@ func populations(yield func(Population) bool) {
 func TestNoBarIsUnderTheFloorAndTheLastIsEveryone(t *testing.T) {
 	for p := range populations {
 		for share, s := range map[*big.Rat]Strictness{big.NewRat(3, 5): {Nines: 9}, big.NewRat(2, 3): {Nines: 2, TwoThirds: true}} {
-			l := LaddersFor(p, s)
+			l := reckoner.Ladders(p, s)
 			for _, ladder := range []Ladder{l.Plain, l.Sure} {
 				for i, r := range ladder {
 					top := i == len(ladder)-1
@@ -87,7 +87,7 @@ func TestLiarsPassWithinTheRisk(t *testing.T) {
 		if p.Committee != 5 {
 			continue
 		}
-		l, again := LaddersFor(p, Strictness{Nines: 9}), LaddersFor(p, Strictness{Nines: 12})
+		l, again := reckoner.Ladders(p, Strictness{Nines: 9}), reckoner.Ladders(p, Strictness{Nines: 12})
 		plain, sure := chanceOfPassing(p, l.Plain, errorRate), chanceOfPassing(p, l.Sure, errorRate)
 		if plain > l.PlainRisk*1.000001 || sure > l.SureRisk*1.000001 || plain < l.PlainRisk/2 {
 			t.Errorf("%v: liars pass with %g and %g, and the ladders say %g and %g", p, plain, sure, l.PlainRisk, l.SureRisk)
@@ -128,7 +128,7 @@ func TestAllOfAContractsDrawsShareItsRisk(t *testing.T) {
 	for earlier, want := range map[uint64]Rung{0: {22, 22}, 9: {27, 27}, 999: {32, 32}} {
 		s := whole.For(earlier, 0)
 		p := Population{Validators: 400, Committee: 5}
-		if l := LaddersFor(p, s); l.Sure[0] != want || chanceOfPassing(p, l.Sure, errorRate) > s.risk() {
+		if l := reckoner.Ladders(p, s); l.Sure[0] != want || chanceOfPassing(p, l.Sure, errorRate) > s.risk() {
 			t.Errorf("after %d questions the first sure rung is %v, and the risk %g", earlier, l.Sure[0], l.SureRisk)
 		}
 	}
@@ -177,3 +177,5 @@ func TestAWordHasABitForEachOfItsNumbers(t *testing.T) {
 		}
 	}
 }
+
+var reckoner = new(Reckoner)

@@ -16,8 +16,8 @@ type odds struct {
 	highest int // beyond which all of those are 0
 }
 
-func newOdds(pool, liars int, rate float64) *odds {
-	return &odds{among: tableFor(tableKey{pool, liars, rate}), unspent: []float64{1}}
+func (t *tables) newOdds(pool, liars int, rate float64) *odds {
+	return &odds{among: t.tableFor(tableKey{pool, liars, rate}), unspent: []float64{1}}
 }
 
 type tableKey struct {
@@ -32,18 +32,18 @@ type table struct {
 	room  []float64
 }
 
-// tables are the latest, and the oldest gives its memory to the next. Only one who holds [working] may use them.
-var tables [8]table
+// tables are the latest, and the oldest gives its memory to the next.
+type tables [8]table
 
-func tableFor(key tableKey) [][]float64 {
-	i := slices.IndexFunc(tables[:], func(t table) bool { return t.tableKey == key && t.among != nil })
+func (t *tables) tableFor(key tableKey) [][]float64 {
+	i := slices.IndexFunc(t[:], func(kept table) bool { return kept.tableKey == key && kept.among != nil })
 	if i < 0 {
-		i = len(tables) - 1
-		tables[i].fill(key)
+		i = len(t) - 1
+		t[i].fill(key)
 	}
-	found := tables[i]
-	copy(tables[1:], tables[:i])
-	tables[0] = found
+	found := t[i]
+	copy(t[1:], t[:i])
+	t[0] = found
 	return found.among
 }
 
@@ -61,8 +61,8 @@ func (t *table) fill(key tableKey) {
 }
 
 // falseAmong returns the chance of each number of false answers in a whole pool.
-func falseAmong(pool, liars int, rate float64) []float64 {
-	return tableFor(tableKey{pool, liars, rate})[pool]
+func (t *tables) falseAmong(pool, liars int, rate float64) []float64 {
+	return t.tableFor(tableKey{pool, liars, rate})[pool]
 }
 
 func newChances(pool, liars int, rate float64) []float64 {

@@ -51,7 +51,7 @@ func dealtChance(l ballot.Ladder, validators, last int, slip float64) (reached f
 }
 
 func laddersOf(validators, last, nines int) *ballot.Ladders {
-	return ballot.LaddersFor(ballot.Population{Validators: validators, Last: last, Committee: 5}, ballot.Strictness{Nines: nines})
+	return reckoner.Ladders(ballot.Population{Validators: validators, Last: last, Committee: 5}, ballot.Strictness{Nines: nines})
 }
 
 // This passes. It is the control: for one hearing, the ladders and PROTOCOL.md's figures are right.
@@ -72,3 +72,5 @@ func TestTheOddsOfOneHearing(t *testing.T) {
 			dealtChance(l.Sure, n, 0, 0.05), worstSure, dealtChance(l.Plain, n, 0, 0.05), worstPlain, short, dealtChance(l.Split, n, 0, 0.025), dealtChance(laddersOf(n, 0, 12).Sure, n, 0, 0.05))
 	}
 }
+
+var reckoner = new(ballot.Reckoner)

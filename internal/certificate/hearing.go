@@ -24,13 +24,19 @@ type Roster struct {
 
 	gone                ballot.Set
 	operators, families bool // whether there are two of each
+	reckoner            *ballot.Reckoner
 	// Toy, if set, takes the place of the real bars, so that a test can try every case.
 	Toy *ballot.Ladders `cbor:"-"`
 }
 
 // NewRoster returns the roster of these members.
 func NewRoster(members []Member, committee int) *Roster {
-	r := &Roster{Members: members, Committee: committee}
+	return NewRosterWith(new(ballot.Reckoner), members, committee)
+}
+
+// NewRosterWith is [NewRoster] for a caller that keeps the bars which have been worked out, for more than one.
+func NewRosterWith(reckoner *ballot.Reckoner, members []Member, committee int) *Roster {
+	r := &Roster{Members: members, Committee: committee, reckoner: reckoner}
 	r.gone = ballot.SetOf(len(members), func(v int) bool { return members[v].Gone })
 	r.operators = r.varied(func(m Member) string { return m.Operator })
 	r.families = r.varied(func(m Member) string { return m.Family })
@@ -90,7 +96,7 @@ func (r *Roster) Ladders(h *Hearing, t *contract.Template, q *Question, stage in
 	if h.Repeat || redrawn || q.IsReheard(h) || q.isSecondDraw(h, stage) {
 		strictness.Nines += repeatNines
 	}
-	return ballot.LaddersFor(ballot.Population{Validators: r.Size(), Last: h.Draw.Last.Len(), Committee: r.Committee}, strictness)
+	return r.reckoner.Ladders(ballot.Population{Validators: r.Size(), Last: h.Draw.Last.Len(), Committee: r.Committee}, strictness)
 }
 
 // bars returns those of a hearing, for a question's present stage. diverse must be [Roster.diverse] for that hearing.

@@ -118,7 +118,7 @@ func stateAfter(state []byte, s *scope) (next []byte, err error) {
 		input = s.terms.params.appendSome(make([]byte, 0, 256), usesOf(t.update...).params)
 		input = append(input, state...)
 	}
-	stays, err := steadyStates.recall(t, input, func() (_ bool, err error) {
+	stays, err := t.memory.steadyStates.recall(t, input, func() (_ bool, err error) {
 		next, err = t.advanceJSON(state, s)
 		return bytes.Equal(next, state), err
 	})

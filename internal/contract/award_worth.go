@@ -198,7 +198,7 @@ func (c *Case) workOutAward(period int, a Answer) (int64, error) {
 	}
 	input := appendCounted(make([]byte, 0, 128), a.body.weighed)
 	input = c.args.appendSome(c.cover[period].Terms.params.appendSome(input, t.award.uses.params), t.award.uses.args)
-	return awards.recall(t, input, work)
+	return t.memory.awards.recall(t, input, work)
 }
 
 func (t *Template) awardIn(s *scope) (int64, error) {

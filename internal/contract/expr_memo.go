@@ -8,14 +8,14 @@ import (
 
 // A memo remembers what a pure function of a template and a few bytes has given
 // lately. It has a fixed size, and a new entry takes the place of any other in its
-// slot. So it can change how long a call takes, and nothing else.
+// slot. So it can change how long a call takes, and nothing else. The zero memo keeps nothing.
 type memo[V any] struct {
 	longest int           // input that it keeps
 	slots   []memoSlot[V] // a power of two
 }
 
-func newMemo[V any](slots, longest int) *memo[V] {
-	return &memo[V]{longest, make([]memoSlot[V], slots)}
+func newMemo[V any](slots, longest int) memo[V] {
+	return memo[V]{longest, make([]memoSlot[V], slots)}
 }
 
 type memoSlot[V any] struct {
@@ -79,19 +79,9 @@ func (t *Template) hasSmallAnswers() bool {
 	return len(t.rules) <= smallFields
 }
 
-// Nearly all policies name the same sites, a hearing's seats give the same few statements, and its questions show the same wording.
-var (
-	awards       = newMemo[int64](1<<13, 63)   // by all that the award reads, if it has no closure
-	steadyStates = newMemo[bool](1<<13, 256)   // whether an award of nothing leaves a state as it is, by that and the params that are read
-	origins      = newMemo[string](1<<13, 63)  // the site of an address, by its scheme and host
-	results      = newMemo[Answer](1<<11, 400) // by their JSON
-	wordings     = newMemo[Answer](1<<11, 400) // by their abridged JSON
-	rewordings   = newMemo[Answer](1<<13, 500) // by both
-)
-
 // A statementTable is a [memo] for statements, by their packed bytes. A statement holds those itself, so a slot
 // needs no lock and no memory of its own, and the table mostly stays in a cache.
-type statementTable [1 << 14]statementSlot
+type statementTable []statementSlot // a power of two, or none
 
 type statementSlot struct {
 	hash atomic.Uint64 // probably of body
@@ -100,14 +90,15 @@ type statementSlot struct {
 
 const longestStatement = 63 // that is kept
 
-var statements statementTable
-
-func (s *statementTable) slot(t *Template, stated string) (_ *statementSlot, hash uint64) {
+func (s statementTable) slot(t *Template, stated string) (_ *statementSlot, hash uint64) {
 	hash = maphash.String(memoSeed, stated) + maphash.Comparable(memoSeed, t)
-	return &s[hash%uint64(len(s))], hash
+	return &s[hash&uint64(len(s)-1)], hash
 }
 
-func (s *statementTable) find(t *Template, stated string) (_ Answer, known bool) {
+func (s statementTable) find(t *Template, stated string) (_ Answer, known bool) {
+	if len(s) == 0 {
+		return Answer{}, false
+	}
 	slot, hash := s.slot(t, stated)
 	if slot.hash.Load() != hash {
 		return Answer{}, false
@@ -116,7 +107,10 @@ func (s *statementTable) find(t *Template, stated string) (_ Answer, known bool)
 	return Answer{body}, body != nil && body.template == t && body.stated == stated
 }
 
-func (s *statementTable) keep(a Answer) {
+func (s statementTable) keep(a Answer) {
+	if len(s) == 0 {
+		return
+	}
 	slot, hash := s.slot(a.body.template, a.body.stated)
 	slot.body.Store(a.body)
 	slot.hash.Store(hash)

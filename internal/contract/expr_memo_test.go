@@ -48,8 +48,9 @@ func FuzzARememberedSiteIsTheRightOne(f *testing.F) {
 	} {
 		f.Add(address)
 	}
+	memory := NewMemory()
 	f.Fuzz(func(t *testing.T, address string) {
-		site, ok := siteOf(address)
+		site, ok := memory.siteOf(address)
 		if ok != (parseAddress(address) != nil) || ok && site != source.Site(address) {
 			t.Errorf("%q is of %q, %v", address, site, ok)
 		}

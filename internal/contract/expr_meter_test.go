@@ -60,7 +60,7 @@ func FuzzEstimate(f *testing.F) {
 	text := `"` + strings.Repeat("😀", 100) + `"`
 	params := fmt.Appendf(nil, `{"s":%[1]s,"l":[%[1]s,%[1]s,%[1]s],"o":[{"t":%[1]s},{"t":%[1]s}]}`, text)
 	f.Fuzz(func(t *testing.T, award string) {
-		template, err := parse(edited(`sources: '["http://a.example"]'`, fmt.Sprintf("award: %q", award),
+		template, err := newMemory(slotsForATemplate).parse(edited(`sources: '["http://a.example"]'`, fmt.Sprintf("award: %q", award),
 			`params: {s: {type: text, max: 100}, l: {type: list, max: 3, of: {type: text, max: 100}}, o: {type: list, max: 2, of: {type: object, fields: {t: {type: text, max: 100}}}}}`))
 		if err != nil {
 			if strings.Contains(err.Error(), "cannot be metered") {

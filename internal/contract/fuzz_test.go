@@ -19,7 +19,7 @@ func FuzzParse(f *testing.F) {
 		f.Add(edited(r.edit), []byte("{"+sites+"}"), []byte(`{"n":7}`))
 	}
 	node := func(source, params, doc []byte) (string, error) {
-		template, err := parse(source) // Not Parse, which would hide a panic.
+		template, err := newMemory(slotsForATemplate).parse(source) // Not Parse, which would hide a panic.
 		if err != nil {
 			return "", err
 		}

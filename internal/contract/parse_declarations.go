@@ -146,7 +146,7 @@ func (t *Template) outlyingSites(b Brief, s *scope) (outlying []reading, _ error
 		hosts = append(hosts, host)
 	}
 	for _, host := range hosts {
-		site, ok := siteOf("https://" + host)
+		site, ok := t.memory.siteOf("https://" + host)
 		isThere := func(r reading) bool { return r.site == site && r.group.format == "" }
 		if !ok || slices.ContainsFunc(b.readings, isThere) || slices.ContainsFunc(outlying, isThere) {
 			continue

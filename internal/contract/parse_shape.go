@@ -44,7 +44,7 @@ func (p *parser) shape(n node, extra ...string) *shape {
 	if n.is(pairs) {
 		typeName = n.get("type")
 	}
-	s := &shape{}
+	s := &shape{memory: p.memory}
 	s.kind = kind(typeName.required("give a type, such as text").oneOf("text", "bool", "int", "number", "slug", "url", "time", "date", "duration", "zone", "choice", "list", "object"))
 	keys := []string{"min", "max"}
 	switch s.kind {

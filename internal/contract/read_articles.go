@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"cel.dev/cel-go/common/types"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/tallyhall/tallyhall/internal/web/source"
@@ -34,6 +35,8 @@ type Articles struct {
 	prefer   []string // entries with one of these words are fetched first
 	patterns []string // each a path, or a whole address
 	hosts    []string // on which a bare path applies
+
+	recent *lru.Cache[string, starts] // from its template's [Memory], or nil
 }
 
 // articleRules are the expressions that make [Articles].
@@ -52,7 +55,7 @@ func (r *articleRules) fill(s *scope, sources []string) (a *Articles, err error)
 	if r == nil {
 		return nil, nil
 	}
-	a = new(Articles)
+	a = &Articles{recent: s.terms.template.memory.starts}
 	if a.patterns, err = r.patterns.evalTexts(s); err != nil {
 		return nil, err
 	}
@@ -196,14 +199,14 @@ func (a *Articles) Mentions(text string) bool { return a.hasWords(searchable(tex
 // would not show that: some sites serve their plain feed at ?q=rss.xml.
 func (a *Articles) searchedBy(address string) bool {
 	u := parseAddress(address)
-	return u != nil && slices.ContainsFunc(a.Words, func(word string) bool { return mentions(searchable(source.Sought(u)), word) })
+	return u != nil && slices.ContainsFunc(a.Words, func(word string) bool { return a.mentions(searchable(source.Sought(u)), word) })
 }
 
 func (a *Articles) hasWords(normal string) bool {
-	return !slices.ContainsFunc(a.Words, func(word string) bool { return !mentions(normal, word) })
+	return !slices.ContainsFunc(a.Words, func(word string) bool { return !a.mentions(normal, word) })
 }
 
-// searchable returns a text as [mentions] takes it.
+// searchable returns a text as [Articles.mentions] takes it.
 func searchable(text string) string { return " " + normalise(unaccented(text)) }
 
 // These are how addresses spell the letters that are more than a plain one with an accent.

@@ -145,7 +145,7 @@ func (c *Case) brief(b *Brief, s *scope) error {
 	}
 	for _, pattern := range cmp.Or(b.Articles, new(Articles)).patterns {
 		host, _ := splitPattern(pattern)
-		if site, ok := siteOf("https://" + host); ok && !slices.Contains(b.Voices, b.VoiceOf(site)) {
+		if site, ok := t.memory.siteOf("https://" + host); ok && !slices.Contains(b.Voices, b.VoiceOf(site)) {
 			b.Voices = append(b.Voices, site)
 		}
 	}
@@ -195,7 +195,7 @@ func (t *Template) listSources(b *Brief, s *scope) error {
 	}
 	sites := slices.Grow(b.Voices, len(b.Sources))
 	for i, address := range b.Sources {
-		site, ok := siteOf(address)
+		site, ok := t.memory.siteOf(address)
 		if !ok {
 			bad := notAnAddress(address)
 			return b.readings[i].group.addresses.failure(bad.Problem, bad.Fix)

@@ -111,7 +111,7 @@ const correctionWords = "correction|corrected|clarif|retract|errat|for the recor
 
 func (a *Articles) notices(list *source.Page) (notices, later []source.Entry) {
 	for _, e := range list.Entries {
-		isLate, corrects := !e.Changed && a.Late(e.Date), mentions(searchable(e.Title), correctionWords)
+		isLate, corrects := !e.Changed && a.Late(e.Date), a.mentions(searchable(e.Title), correctionWords)
 		if !isLate && !corrects || e.Date.IsZero() || a.Early(e.Date) {
 			continue
 		}
@@ -133,7 +133,7 @@ func (a *Articles) notices(list *source.Page) (notices, later []source.Entry) {
 func (a *Articles) preferredFirst(entries []source.Entry) (sorted []source.Entry) {
 	var others []source.Entry
 	for i, e := range entries {
-		if i == 0 || mentionsAny(e, a.prefer) {
+		if i == 0 || a.mentionsAny(e, a.prefer) {
 			sorted = append(sorted, e)
 		} else {
 			others = append(others, e)
@@ -194,7 +194,7 @@ func isUndated(e source.Entry) bool { return e.Date.IsZero() }
 
 func isOfLinks(list *source.Page) bool { return list.Loose || list.Echoes || list.Denies }
 
-// textOf returns all that a list shows of an entry, as [mentions] takes it.
+// textOf returns all that a list shows of an entry, as [Articles.mentions] takes it.
 func textOf(e source.Entry) string {
 	if u := parseAddress(e.URL); u != nil {
 		return searchable(e.Title + " " + e.Summary + " " + u.Path)
@@ -202,9 +202,9 @@ func textOf(e source.Entry) string {
 	return searchable(e.Title + " " + e.Summary)
 }
 
-func mentionsAny(e source.Entry, words []string) bool {
+func (a *Articles) mentionsAny(e source.Entry, words []string) bool {
 	text := textOf(e)
-	return slices.ContainsFunc(words, func(word string) bool { return mentions(text, word) })
+	return slices.ContainsFunc(words, func(word string) bool { return a.mentions(text, word) })
 }
 
 // hasTitle reports whether a list states what an entry is about. A link's "Read more" does not, nor a title whose letters were lost in decoding.
@@ -265,7 +265,7 @@ func (a *Articles) articlesOf(list *source.Page) []source.Entry {
 }
 
 // isOtherNews reports whether an entry shows none of the words.
-func (a *Articles) isOtherNews(e source.Entry) bool { return !mentionsAny(e, a.Words) }
+func (a *Articles) isOtherNews(e source.Entry) bool { return !a.mentionsAny(e, a.Words) }
 
 // reachWithoutArticles is that of a list with no article's address on it, which cannot make up for
 // another list. If it has a headline on the subject, the site may have changed the form of its addresses.

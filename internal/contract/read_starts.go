@@ -4,8 +4,6 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 )
 
 // starts are words to look for at the start of a text's words, so "clos" finds "closed"
@@ -56,15 +54,15 @@ func (s starts) in(text string) bool {
 	return false
 }
 
-// recentStarts holds those of a template's words, which are sought in each entry of a list.
-var recentStarts, _ = lru.New[string, starts](1024)
-
 // mentions reports whether a [searchable] text has one of "a|b".
-func mentions(text, choices string) bool {
-	s, isKnown := recentStarts.Get(choices)
+func (a *Articles) mentions(text, choices string) bool {
+	if a.recent == nil {
+		return startsOf(choices).in(text)
+	}
+	s, isKnown := a.recent.Get(choices)
 	if !isKnown {
 		s = startsOf(choices)
-		recentStarts.Add(choices, s)
+		a.recent.Add(choices, s)
 	}
 	return s.in(text)
 }

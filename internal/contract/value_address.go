@@ -20,9 +20,9 @@ func parseAddress(address string) *url.URL {
 var errNoAddress = errors.New("not an address")
 
 // siteOf returns whose an address is, if [parseAddress] takes it.
-func siteOf(address string) (site string, ok bool) {
+func (m *Memory) siteOf(address string) (site string, ok bool) {
 	origin := withoutPlainPath(address)
-	site, err := origins.recall(nil, append(make([]byte, 0, 64), origin...), func() (string, error) {
+	site, err := m.origins.recall(nil, append(make([]byte, 0, 64), origin...), func() (string, error) {
 		u := parseAddress(origin)
 		if u == nil {
 			return "", errNoAddress

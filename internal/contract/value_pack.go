@@ -190,14 +190,14 @@ func (t *Template) unpackFields(u *unpacker, withText bool) Answer {
 	stated := start[:len(start)-len(u.rest)]
 	// With its text, the same bytes would mean another answer. A short one's JSON cannot be too long.
 	isShort := !withText && t.answersAreSmall && len(stated) <= longestStatement
-	if a, known := statements.find(t, stated); known && isShort {
+	if a, known := t.memory.statements.find(t, stated); known && isShort {
 		return a
 	}
 	a, err := t.checkWith(worded, !isShort)
 	// Other bytes may give a value that packs alike. Were that kept, it would stand for the honest statement too.
 	u.failed = err != nil || !withText && a.body.stated != stated
 	if !u.failed && isShort {
-		statements.keep(a)
+		t.memory.statements.keep(a)
 	}
 	return a
 }
@@ -342,7 +342,7 @@ func (t *Template) ParseResult(doc []byte) (Answer, error) {
 			return a, nil
 		}
 	}
-	return results.recallSmall(t, doc, func() (Answer, error) {
+	return t.memory.results.recallSmall(t, doc, func() (Answer, error) {
 		worded, err := decode(t.result, doc, maxReply)
 		if err != nil {
 			return Answer{}, err
@@ -397,7 +397,7 @@ func (t *Template) Reworded(a Answer, wording []byte) Answer {
 		return a
 	}
 	both := append(appendCounted(make([]byte, 0, 512), a.String()), wording...)
-	a, _ = rewordings.recallSmall(t, both, func() (Answer, error) { return t.reword(a, wording), nil })
+	a, _ = t.memory.rewordings.recallSmall(t, both, func() (Answer, error) { return t.reword(a, wording), nil })
 	return a
 }
 

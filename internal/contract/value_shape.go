@@ -54,6 +54,8 @@ type shape struct {
 	item    *shape   // of a list
 	fields  []*shape // of an object, as declared
 	sorted  []int    // indexes of fields, by name
+
+	memory *Memory // its template's, if it is declared there
 }
 
 func (s *shape) numeric() bool { return s.kind == intKind || s.kind == numberKind }
@@ -134,7 +136,7 @@ func (s *shape) admitText(text string) *Error {
 			return &Error{Problem: quote(text) + " is not a slug", Fix: "use only letters, digits, - and _"}
 		}
 	case urlKind:
-		if _, ok := siteOf(text); !ok {
+		if _, ok := s.memory.siteOf(text); !ok {
 			return notAnAddress(text)
 		}
 		return s.within(float64(len(text)), " bytes")

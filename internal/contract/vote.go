@@ -286,7 +286,7 @@ func (t *Template) unpackVoice(u *unpacker, tag uint64, statements []Answer) Voi
 
 // unpackStatement first tries all the bytes that are left, since most votes end with their only statement.
 func (t *Template) unpackStatement(u *unpacker) Answer {
-	if a, known := statements.find(t, u.rest); known {
+	if a, known := t.memory.statements.find(t, u.rest); known {
 		u.rest = ""
 		return a
 	}

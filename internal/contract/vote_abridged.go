@@ -40,7 +40,7 @@ func (t *Template) Abridge(canonical []byte) []byte {
 
 // ParseAbridged is [Template.ParseAnswer] for the log, where an answer may be abridged, or be only its [Template.Words].
 func (t *Template) ParseAbridged(doc []byte) (Answer, error) {
-	return wordings.recallSmall(t, doc, func() (Answer, error) { return t.parseAbridged(doc) })
+	return t.memory.wordings.recallSmall(t, doc, func() (Answer, error) { return t.parseAbridged(doc) })
 }
 
 func (t *Template) parseAbridged(doc []byte) (Answer, error) {

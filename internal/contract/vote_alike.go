@@ -50,6 +50,6 @@ func (a *Articles) selectLike(other *Articles) bool {
 		return a == other
 	}
 	rehosted := *other
-	rehosted.hosts = a.hosts
+	rehosted.hosts, rehosted.recent = a.hosts, a.recent
 	return reflect.DeepEqual(*a, rehosted)
 }

@@ -57,7 +57,14 @@ func (c Config) accounts() accounts.Settings {
 func (c *Config) Roster() *certificate.Roster { return certificate.NewRoster(c.Members, c.Committee) }
 
 // Size counts the members that have not left.
-func (c *Config) Size() int { return c.Roster().Size() }
+func (c *Config) Size() (size int) {
+	for _, m := range c.Members {
+		if !m.Gone {
+			size++
+		}
+	}
+	return size
+}
 
 // Limits returns those of a question under a template.
 func (c *Config) Limits(t *contract.Template) certificate.Limits {

@@ -23,6 +23,8 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/ballot"
+	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/steering"
@@ -34,6 +36,15 @@ type Host struct {
 	accounts.Host
 	Archive Archive
 	Serves  func(record.Validator) bool // whose duties to report
+
+	Reckoner *ballot.Reckoner // keeps the bars. By default a hall has its own.
+}
+
+func (h Host) withDefaults() Host {
+	if h.Reckoner == nil {
+		h.Reckoner = new(ballot.Reckoner)
+	}
+	return h
 }
 
 // A Hall holds all open questions and all contracts. Apply must not run at the
@@ -58,16 +69,20 @@ func New(cfg Config, host Host) (*Hall, error) {
 	if err := cfg.Check(); err != nil {
 		return nil, err
 	}
-	h := &Hall{cfg: cfg, host: host, clock: clock{Tick: firstTick, Beat: firstTick}}
+	h := &Hall{cfg: cfg, host: host.withDefaults(), clock: clock{Tick: firstTick, Beat: firstTick}}
 	h.books = accounts.New(cfg.accounts(), host.Host)
-	h.kernel = kernel.New(h.kernelHost(), cfg.Roster())
+	h.kernel = kernel.New(h.kernelHost(), h.newRoster())
 	h.view, h.steering = &h.kernel.View, steering.New(h.kernel, cfg.Steering)
 	h.steering.Timesheet = &h.books.Timesheet
 	return h, nil
 }
 
 func (h *Hall) kernelHost() kernel.Host {
-	return kernel.Host{Books: ledger{h.books}, Shelf: h.books.Shelf(), Serves: h.host.Serves}
+	return kernel.Host{Books: ledger{h.books}, Shelf: h.books.Shelf(), Serves: h.host.Serves, Reckoner: h.host.Reckoner}
+}
+
+func (h *Hall) newRoster() *certificate.Roster {
+	return certificate.NewRosterWith(h.host.Reckoner, h.cfg.Members, h.cfg.Committee)
 }
 
 // Rehearse counts the votes of a block that has been read, and will probably be the next. Only one may run at a time.
@@ -131,7 +146,7 @@ func (h *Hall) change(c *Change) {
 	}
 	h.cfg = c.Config
 	h.books.Adopt(h.cfg.accounts())
-	h.kernel.Change(h.cfg.Roster(), c.NewKeys)
+	h.kernel.Change(h.newRoster(), c.NewKeys)
 	h.steering.Change(h.cfg.Steering, c.NewKeys)
 }
 

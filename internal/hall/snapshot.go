@@ -35,7 +35,7 @@ func (h *Hall) Freeze() iter.Seq[[]byte] {
 // Restore returns the hall that made a snapshot, given the config then in force.
 // The caller must know the snapshot to be genuine, for example by its sealed digest.
 func Restore(cfg Config, host Host, snapshot []byte) (*Hall, error) {
-	h, err := &Hall{cfg: cfg, host: host}, cfg.Check()
+	h, err := &Hall{cfg: cfg, host: host.withDefaults()}, cfg.Check()
 	if err == nil {
 		h.books, snapshot, err = accounts.Restore(cfg.accounts(), host.Host, snapshot)
 	}

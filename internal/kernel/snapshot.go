@@ -134,7 +134,7 @@ func Restore(host Host, snapshot []byte) (_ *Kernel, rest []byte, err error) {
 		return nil, nil, err
 	}
 	for i, r := range first.State.Rosters {
-		first.State.Rosters[i] = certificate.NewRoster(r.Members, r.Committee)
+		first.State.Rosters[i] = certificate.NewRosterWith(host.Reckoner, r.Members, r.Committee)
 	}
 	k := New(host, first.State.Rosters[0])
 	k.state = first.State

@@ -139,15 +139,18 @@ func newWorld(members []certificate.Member, committee int, toy *ballot.Ladders, 
 		toy: toy, limits: limits, shelf: shelf{}, places: map[string]uint64{}, held: map[string]bool{},
 		ended: map[record.QuestionID]*certificate.Question{}, finals: map[string]uint64{},
 	}
-	roster := certificate.NewRoster(members, committee)
+	roster := certificate.NewRosterWith(reckoner, members, committee)
 	roster.Toy = toy
 	w.k = kernel.New(w.host(), roster)
 	return w
 }
 
 func (w *world) host() kernel.Host {
-	return kernel.Host{Books: w, Shelf: w.shelf, Serves: func(record.Validator) bool { return true }}
+	return kernel.Host{Books: w, Shelf: w.shelf, Serves: func(record.Validator) bool { return true }, Reckoner: reckoner}
 }
+
+// reckoner spares each of the many worlds working out the same bars.
+var reckoner = new(ballot.Reckoner)
 
 func (w *world) snapshot() []byte { return bytes.Join(slices.Collect(w.k.Freeze(kernel.InTurn)), nil) }
 

@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
@@ -157,7 +158,7 @@ func (g *Grounds) CaseOf(q *certificate.Question) (*contract.Case, error) {
 func (g *Grounds) RosterOf(epoch uint64) *certificate.Roster {
 	for _, r := range g.Rosters {
 		if r.Epoch == epoch {
-			return certificate.NewRoster(r.Members, r.Committee)
+			return certificate.NewRosterWith(view.Reckoner, r.Members, r.Committee)
 		}
 	}
 	return nil

@@ -32,7 +32,7 @@ func (r reading) near(o reading) bool {
 // hearingOf seats some readings in order. If old is given, it is a sure answer under appeal.
 func hearingOf(validators int, seats []reading, old ...reading) *Hearing {
 	h := &Hearing{Reread: true, Bars: Bars{
-		Ladders:    ballot.LaddersFor(ballot.Population{Validators: validators, Committee: 5}, ballot.Strictness{Nines: 9}.For(0, len(old))),
+		Ladders:    reckoner.Ladders(ballot.Population{Validators: validators, Committee: 5}, ballot.Strictness{Nines: 9}.For(0, len(old))),
 		Validators: validators, Called: len(seats), Diverse: func(ballot.Set, int) bool { return true },
 	}}
 	var given []reading
@@ -194,3 +194,5 @@ func TestLiarsCannotStopOrWidenACountThatAllTheHonestAttend(t *testing.T) {
 		}
 	}
 }
+
+var reckoner = new(ballot.Reckoner)
