@@ -249,4 +249,5 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [adjusters](adjusters.md) | A ruling is one more loss in the ledger. It takes all the time that its claim could have had, so a wrong date cannot have a loss paid twice. |
 | [hurricane tracks](tracks.md) | Validators agree on a storm's track once, and each policy measures from its own place. |
 | [transcripts](transcripts.md) | The log has 16 bytes for the pages behind a payout, and four validators keep the rest. A model's name is sealed once, and not with each vote. |
+| [restored halls](restored-halls.md) | Each cache has an owner, and a second hall that remembers nothing follows the first in stories, random lives and the swarm. |
 | [retries](retries.md) | A retry is an ordinary claim under a key that names the old one. The ledger pays it once, and the hall keeps nothing for it. |
