@@ -82,6 +82,7 @@ class World(http.server.BaseHTTPRequestHandler):
         if self.path.endswith("/robots.txt"):
             return self.reply(200, "User-agent: *\nCrawl-delay: 0.004\n")
         page = self.server.pages.get(self.path, 404)
+        page = page() if callable(page) else page
         self.reply(page) if isinstance(page, int) else self.reply(200, page[1], page[0])
 
     def do_POST(self):
@@ -333,7 +334,7 @@ class Net:
         return f"http://{HOST}:{self.port + 40 + v}"
 
     def send(self, path, body=None, key="", app="acme", v=None, timeout=45, method=None):
-        headers = {"Authorization": "Bearer " + self.token(app)} if not path.startswith(("/readyz", "/v1/status")) else {}
+        headers = {"Authorization": "Bearer " + self.token(app)} if app and not path.startswith(("/readyz", "/v1/status")) else {}
         headers |= {"Idempotency-Key": key} if key else {}
         request = urllib.request.Request(self.url(self.up[0] if v is None else v) + path, None if body is None else json.dumps(body).encode(), headers, method=method)
         try:
@@ -359,9 +360,9 @@ class Net:
         assert code // 100 == 2, (path, code, reply)
         return reply
 
-    def enrol(self, app="acme"):
+    def enrol(self, app="acme", allowance=60):
         self.token(app)
-        self.call("/v1/applications", {"name": app, "allowance": 60, "key": base64.b64encode(bytes.fromhex(public_key(self.seeds[app]))).decode()}, app="admin")
+        self.call("/v1/applications", {"name": app, "allowance": allowance, "key": base64.b64encode(bytes.fromhex(public_key(self.seeds[app]))).decode()}, app="admin")
 
     def publish(self, source, **how):
         return self.call("/v1/templates", {"source": source}, **how)
@@ -395,8 +396,14 @@ class Net:
         self.pages[url] = ["application/json", json.dumps(value)]
 
 
+def article(**facts):
+    net: Any = type("Pages", (), {"pages": {}})
+    Net.report(net, "", [""], **facts)
+    return net.pages[""]
+
+
 def brief(q):
-    return {k: q[k] for k in ("status", "award", "paid", "note", "notes", "cause", "policy_version") if q.get(k) not in (None, "")}
+    return {k: q[k] for k in ("status", "outcome", "answer", "award", "paid", "note", "notes", "cause", "policy_version") if q.get(k) not in (None, "")}
 
 
 def main(test):
