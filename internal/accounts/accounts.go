@@ -31,6 +31,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/shelving"
 	"github.com/tallyhall/tallyhall/internal/spending"
+	"github.com/tallyhall/tallyhall/internal/throttle"
 )
 
 // Now is the moment of a block.
@@ -95,7 +96,7 @@ type state struct {
 	Open      int              // questions in memory
 	Carried   []carried        // oldest first
 	Queues    map[string]queue // those of the agenda that have entries
-	Throttle  throttle
+	Throttle  throttle.Throttle
 	NextDue   int64 // nothing on the agenda is due sooner
 	Checks    int   // a day, by all watches that run
 	Emergency emergency

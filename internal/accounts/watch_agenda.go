@@ -9,53 +9,20 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/shelving"
+	"github.com/tallyhall/tallyhall/internal/throttle"
 )
 
 // The agenda lists, on the shelf and by time, all that the books must do unasked.
 // It is part of the state, so each entry is done exactly once, crash or no crash.
 //
 // Each application has a queue for each kind of chore, and the queues that have entries due take equal turns. Together they get
-// agendaShare percent of the hall's own time, by the prices that rations use. What is left waits, as when a whole book of
-// policies ends at midnight.
+// what a [throttle.Throttle] allows. What is left waits, as when a whole book of policies ends at midnight.
 const (
-	agendaShare = 70
-	agendaWork  = 300 * time.Millisecond // the most in one block
+	longestTick = 300 * time.Millisecond // Blocks that take longer get no more of the agenda, whose questions would slow them further.
 	leastShare  = 15 * time.Millisecond  // enough to get somewhere with any chore
 
 	longestPassedOver = 64 // blocks
 )
-
-// A throttle paces the agenda. Validators may be far slower than the prices suppose, and everyone's questions would then wait
-// behind its backlog. A seal shows that most have applied a block, so only a few blocks' work may be ahead of the seals.
-type throttle struct {
-	_        struct{}      `cbor:",toarray"`
-	Credit   time.Duration // from its share of the time
-	Unsealed []shiftDone   // oldest first
-}
-
-type shiftDone struct {
-	_      struct{} `cbor:",toarray"`
-	Height uint64
-	Work   time.Duration
-}
-
-// begin returns how much work a block may do.
-func (t *throttle) begin(now Now, elapsed time.Duration) time.Duration {
-	const blocksAhead, leastAhead, mostAhead = 3, 400 * time.Millisecond, 900 * time.Millisecond
-	t.Credit = min(t.Credit+elapsed/100*agendaShare, agendaWork)
-	room, done := min(max(blocksAhead*now.Tick, leastAhead), mostAhead), t.Unsealed
-	t.Unsealed = nil
-	for _, shift := range done {
-		if now.Unsealed > 0 && shift.Height >= now.Unsealed {
-			room, t.Unsealed = room-shift.Work, append(t.Unsealed, shift)
-		}
-	}
-	return min(t.Credit, room)
-}
-
-func (t *throttle) spend(height uint64, work time.Duration) {
-	t.Credit, t.Unsealed = t.Credit-work, append(t.Unsealed, shiftDone{Height: height, Work: work})
-}
 
 // A chore is what an entry on the agenda is for.
 type chore byte
@@ -134,7 +101,7 @@ func (b *Books) putOff(s *shift, what chore, name string) {
 }
 
 func (b *Books) workThroughAgenda(questions Questions, elapsed time.Duration) {
-	most := b.Throttle.begin(b.Now, elapsed)
+	most := b.Throttle.Begin(throttle.Log{Elapsed: elapsed, Tick: min(b.Now.Tick, longestTick), Unsealed: b.Now.Unsealed})
 	if b.NextDue > b.Now.Unix || most <= 0 {
 		return
 	}
@@ -152,7 +119,7 @@ func (b *Books) workThroughAgenda(questions Questions, elapsed time.Duration) {
 	}
 	b.takeTurns(s, first, most)
 	b.takeTurns(s, slices.DeleteFunc(last, b.hasFirstNews), most)
-	b.Throttle.spend(b.Now.Height, s.work)
+	b.Throttle.Spend(b.Now.Height, s.work)
 	maps.DeleteFunc(b.Queues, func(_ string, q queue) bool { return q.Due == never })
 	b.NextDue = never
 	for _, q := range b.Queues {

@@ -80,11 +80,15 @@ func (c *clock) within(voted, dated time.Duration) time.Duration {
 }
 
 func (c *clock) forBooks() accounts.Now {
-	now := accounts.Now{Height: c.Now.Height, Clock: c.Now.Clock, Unix: c.Now.Unix, Tick: c.Tick}
-	if len(c.Unsealed) > 0 {
-		now.Unsealed = c.Unsealed[0].Height
+	return accounts.Now{Height: c.Now.Height, Clock: c.Now.Clock, Unix: c.Now.Unix, Tick: c.Tick, Unsealed: c.oldestUnsealed()}
+}
+
+// oldestUnsealed returns 0 if no height awaits its seal.
+func (c *clock) oldestUnsealed() uint64 {
+	if len(c.Unsealed) == 0 {
+		return 0
 	}
-	return now
+	return c.Unsealed[0].Height
 }
 
 func (c *clock) sealed(height uint64) {

@@ -1,13 +1,15 @@
 package kernel
 
 import (
+	"github.com/google/btree"
+
 	"github.com/tallyhall/tallyhall/internal/prefetch"
 )
 
 // fetchDue reads the next questions to be settled, which have lain untouched for a whole window. Like fetch.go, it decides nothing.
-func (k *Kernel) fetchDue() {
+func (k *Kernel) fetchDue(timers *btree.BTreeG[timer]) {
 	due := make([]*folder, 0, prefetch.Group)
-	k.timers.Ascend(func(t timer) bool {
+	timers.Ascend(func(t timer) bool {
 		due = append(due, t.folder)
 		return len(due) < prefetch.Group && t.due <= k.state.Now.Clock
 	})

@@ -1,7 +1,8 @@
 package kernel
 
 import (
-	"bytes"
+	"maps"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -12,8 +13,10 @@ import (
 // An upgrade carries every open question over, with its position and the rounds that were finished, and opens its
 // windows anew. It cannot carry a hearing that is under way, so the first blocks afterward call those again.
 
-// unheardTable lists the questions that await that, oldest first: height of asking, id → id.
+// unheardTable lists the questions that await that, each payer's oldest first: payer, height of asking, id → id.
 const unheardTable = "ku"
+
+func unheardOf(payer string) []byte { return []byte(unheardTable + payer + "\x00") }
 
 // LoadHead has a new kernel stand where a network stood.
 func (k *Kernel) LoadHead(head stream.Head) {
@@ -44,8 +47,11 @@ func (k *Kernel) LoadQuestion(r *certificate.Question, size int, was *stream.Que
 	}
 	k.dispute(q, r.Disputed())
 	if r.Outcome() == nil || r.Disputed() {
-		k.host.Shelf.Put(bytes.Join([][]byte{[]byte(unheardTable), record.Number(r.Asked.Height), r.ID[:]}, nil), r.ID[:])
-		k.state.Unheard++
+		k.host.Shelf.Put(slices.Concat(unheardOf(q.payer), record.Number(r.Asked.Height), r.ID[:]), r.ID[:])
+		if k.state.Unheard == nil {
+			k.state.Unheard = map[string]int{}
+		}
+		k.state.Unheard[q.payer]++
 	}
 	q.folder = k.peekFolder(r.Contract)
 	k.shelveQuestion(q)
@@ -61,22 +67,33 @@ func (k *Kernel) LoadQuestion(r *certificate.Question, size int, was *stream.Que
 	k.stirred, k.thinned = nil, nil
 }
 
-// Rehear calls again as many of the hearings that an upgrade broke off as a block has time for.
+// Rehear calls again as many of the hearings that an upgrade broke off as a block has time for. Their payers take equal turns.
 func (k *Kernel) Rehear() {
-	var spent work
-	for k.state.Unheard > 0 && !spent.over() {
-		var key, id []byte
-		for key, id = range shelving.Under(k.host.Shelf, []byte(unheardTable), nil) {
-			break
+	for s := &k.pace.waking; len(k.state.Unheard) > 0 && s.spent < s.allowed; {
+		share := s.shareAmong(len(k.state.Unheard))
+		for _, payer := range slices.Sorted(maps.Keys(k.state.Unheard)) {
+			for s.until = s.spent + share; k.state.Unheard[payer] > 0 && !s.over(); {
+				k.rehearFirst(payer)
+			}
 		}
-		k.host.Shelf.Delete(append([]byte(unheardTable), key...))
-		k.state.Unheard--
-		q := k.peek(record.QuestionID(id))
-		k.load(q)
-		spent.takeUp(q)
-		if q.state.Record.Held() == nil {
-			q.state.Record.Reheard = k.state.Now
-		}
-		k.hear(q)
 	}
+}
+
+func (k *Kernel) rehearFirst(payer string) {
+	var key, id []byte
+	for key, id = range shelving.Under(k.host.Shelf, unheardOf(payer), nil) {
+		break
+	}
+	k.host.Shelf.Delete(append(unheardOf(payer), key...))
+	k.state.Unheard[payer]--
+	if k.state.Unheard[payer] == 0 {
+		delete(k.state.Unheard, payer)
+	}
+	q := k.peek(record.QuestionID(id))
+	k.load(q)
+	k.pace.waking.spent += q.work()
+	if q.state.Record.Held() == nil {
+		q.state.Record.Reheard = k.state.Now
+	}
+	k.hear(q)
 }

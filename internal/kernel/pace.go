@@ -9,30 +9,78 @@ import (
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/throttle"
 )
 
-// Questions are paid for as they are asked, and then any number may wait on disk: behind one
-// answer, in a window, or for a site. Their asker chooses when all of them can go on. So a block
-// takes up only so much of what has waited, by the same prices, and leaves the rest to the next.
+// Questions are paid for as they are asked, and then any number may wait on disk: behind one answer, in a window,
+// in quarantine, or for a site. All of them may be able to go on at once. So what has waited is taken up only as fast
+// as a [throttle.Throttle] allows, by the same prices, and in equal turns: see turns.go, [Kernel.Resume] and [Kernel.Rehear].
 const (
-	mostTakenUp = 1 << 14 // questions in a block, for each purpose
-	leastWork   = 120 * time.Microsecond
-	mostWork    = mostTakenUp * leastWork
+	leastWork = 120 * time.Microsecond // for one question
+	mostWork  = 1 << 14 * leastWork    // in a block, of each kind that no throttle paces
 
 	heldByteWork = 20 * time.Nanosecond // to read a question's terms again
 	gapWork      = 5 * time.Microsecond
 )
 
-// spent is what the present block has used.
-type spent struct{ admitting, settling, counting work }
+// A pace is what the present block may use, and has used.
+type pace struct {
+	settling shift           // along dockets: accepting, reviewing and ending
+	waking   shift           // bringing questions back to be heard
+	earned   map[string]work // by owner: see turns.go
+	counting work
+
+	wereFound work // all that was earned, which is a guess at the next block's
+}
+
+// A shift is one block's work under one throttle.
+type shift struct {
+	allowed, spent work
+	until          work // what is spent when the present turn ends
+}
+
+func (s *shift) over() bool { return s.spent >= s.until }
+
+// shareAmong divides what is left. It rounds up, so that each gets somewhere if anything is left.
+func (s *shift) shareAmong(turns int) work {
+	return (max(s.allowed-s.spent, 0) + work(turns) - 1) / work(turns)
+}
+
+// withHalf gives a job half of what is left of the present turn, so that it cannot starve those after it.
+func (s *shift) withHalf(job func() (unfinished bool)) bool {
+	defer func(until work) { s.until = until }(s.until)
+	s.until -= max(s.until-s.spent, 0) / 2
+	return job()
+}
+
+// beginPace leaves half of the time for settling to the turns, with which a block ends.
+func (k *Kernel) beginPace(log throttle.Log) {
+	settling, waking := work(k.state.Settling.Begin(log)), work(k.state.Waking.Begin(log))
+	clear(k.pace.earned)
+	k.pace = pace{settling: shift{allowed: settling, until: settling / 2}, waking: shift{allowed: waking}, earned: k.pace.earned}
+}
+
+func (k *Kernel) endPace() {
+	k.state.Settling.Spend(k.state.Now.Height, time.Duration(k.pace.settling.spent))
+	k.state.Waking.Spend(k.state.Now.Height, time.Duration(k.pace.waking.spent))
+}
+
+// earn follows the finding of a question's first answer.
+func (p *pace) earn(q *Question) {
+	p.earned[q.state.Record.Owner] += q.work()
+	p.wereFound += q.work()
+}
 
 type work time.Duration
 
 func (w work) over() bool { return w >= work(mostWork) }
-func (w *work) passGap()  { *w += work(gapWork) }
 
-func (w *work) takeUp(q *Question) {
-	*w += work(max(q.asked.Template().Work.Question+time.Duration(q.state.Size)*heldByteWork, leastWork))
+// questions returns the most that so much time can begin on.
+func (w work) questions() int { return int(max(w, 0)/work(leastWork)) + 1 }
+
+// work is the price of taking a question up.
+func (q *Question) work() work {
+	return work(max(q.asked.Template().Work.Question+time.Duration(q.state.Size)*heldByteWork, leastWork))
 }
 
 // A question's price cannot allow for its votes. Its application's own site can make every seat's vote long
@@ -64,7 +112,7 @@ func (k *Kernel) Ration(h *Hearing, looked certificate.Clock) (paced bool) {
 				unpaid = min(unpaid, h.priceUnruled())
 			}
 			unpaid += h.earlierWork()
-			paced = i > 0 && unpaid > freeCount && k.spent.counting.over()
+			paced = i > 0 && unpaid > freeCount && k.pace.counting.over()
 		}
 		q.aside = paced && !k.Held(q)
 		if paced {
@@ -83,7 +131,7 @@ func (k *Kernel) Ration(h *Hearing, looked certificate.Clock) (paced bool) {
 		}
 		q.state.Turn = k.state.Now.Height
 		if unpaid > freeCount && !k.Held(q) {
-			k.spent.counting += work(unpaid)
+			k.pace.counting += work(unpaid)
 		}
 	}
 	return paced

@@ -19,7 +19,7 @@ const (
 	placeTable    = "kp" // contract, position, and the address if that is 0 → [placed]
 	heldKeyTable  = "kk" // a hash of the idempotency key of a holder's question, its id → nothing
 	docketTable   = "kd" // contract → docket
-	timerTable    = "kt" // due, contract → nothing
+	timerTable    = "kt" // owner, due, contract → nothing
 	hearingTable  = "qh" // id → parked hearing
 	lineTable     = "kl" // line, order, place, hearing, first question → ticket
 	rearTable     = "kr" // contract, position → the key of a listed ticket, for an appeal that is not at the front of its line

@@ -2,10 +2,12 @@ package kernel
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/shelving"
+	"github.com/tallyhall/tallyhall/internal/throttle"
 )
 
 // When a long window ends, its docket and its question must be read from a disk that has long forgotten them, and be decoded.
@@ -16,8 +18,6 @@ import (
 
 // A DueShelf is what the next block will probably read from the shelf.
 type DueShelf struct {
-	clock      certificate.Clock
-	contracts  []string // whose timers are due by then
 	due        []dueDocket
 	byContract map[string]*dueDocket
 	asked      []askedDocket
@@ -50,9 +50,13 @@ func (k *Kernel) ReadDue(clock certificate.Clock, caseOf CaseOf, workers Workers
 	if k.state.ShelvedDockets == 0 {
 		return nil
 	}
-	read := &DueShelf{clock: clock, contracts: k.dueOnShelf(clock)}
-	for _, contract := range read.contracts {
-		read.due = append(read.due, dueDocket{contract: contract})
+	read, likely := new(DueShelf), k.likelySettled(clock)
+	owners := k.ownersDueOnShelf(clock)
+	for i, owner := range owners {
+		timers, _ := k.dueOnShelf(owner, clock, min(likely, (2*likely-len(read.due))/min(len(owners)-i, 2))) // Each leaves some for the rest.
+		for _, t := range timers {
+			read.due = append(read.due, dueDocket{contract: t.contract()})
+		}
 	}
 	for _, id := range k.state.Undated {
 		if q := k.questions[id]; q != nil && q.state.Record.Limits.Window > nearTime && q.folder.docket == nil && !q.folder.knowsShelf {
@@ -63,10 +67,11 @@ func (k *Kernel) ReadDue(clock certificate.Clock, caseOf CaseOf, workers Workers
 	for i := range read.due {
 		read.byContract[read.due[i].contract] = &read.due[i]
 	}
-	most := max(mostTakenUp/max(len(read.due), 1), leastReadAhead)
+	var left atomic.Int64 // of the questions behind the heads
+	left.Store(int64(likely))
 	workers(len(read.due)+len(read.asked), func(job int) {
 		if job < len(read.due) {
-			k.readDocket(&read.due[job], clock, caseOf, most)
+			k.readDocket(&read.due[job], clock, caseOf, &left)
 			return
 		}
 		asked := &read.asked[job-len(read.due)]
@@ -75,17 +80,23 @@ func (k *Kernel) ReadDue(clock certificate.Clock, caseOf CaseOf, workers Workers
 	return read
 }
 
-// leastReadAhead is how many of one docket's questions may be read ahead, however many dockets are due.
-const leastReadAhead = 256
+// likelySettled guesses the most questions that the next block will have time to settle.
+func (k *Kernel) likelySettled(clock certificate.Clock) int {
+	next, elapsed := k.state.Settling, clock-k.state.Now.Clock
+	return (max(work(next.Begin(throttle.Log{Elapsed: elapsed, Tick: elapsed})), 0) + k.pace.wereFound).questions()
+}
 
-func (k *Kernel) readDocket(d *dueDocket, clock certificate.Clock, caseOf CaseOf, most int) {
+func (k *Kernel) readDocket(d *dueDocket, clock certificate.Clock, caseOf CaseOf, left *atomic.Int64) {
 	d.docket = shelving.Decode[docket](k.host.Shelf.Get(docketKey(d.contract)))
-	for position := d.docket.Head; position <= d.docket.Last && len(d.places) < most; position++ {
+	for position := d.docket.Head; position <= d.docket.Last; position++ {
 		place := duePlace{position: position, placed: k.placedAt(d.contract, position)}
 		if place.address == nil {
 			return
 		}
 		if place.until <= clock {
+			if position > d.docket.Head && left.Add(-1) < 0 {
+				return
+			}
 			place.question = k.read(place.address)
 		}
 		d.places = append(d.places, place)
@@ -109,14 +120,6 @@ func (k *Kernel) Expect(read *DueShelf) {
 	for _, asked := range read.asked {
 		asked.folder.onShelf, asked.folder.knowsShelf = asked.docket, true
 	}
-}
-
-// dueNow is [View.dueOnShelf] as the block ends. What was read ahead may have more, but those have been loaded meanwhile.
-func (k *Kernel) dueNow() []string {
-	if read := &k.readAhead; read.clock == k.state.Now.Clock && len(read.contracts) < mostTakenUp {
-		return read.contracts
-	}
-	return k.dueOnShelf(k.state.Now.Clock)
 }
 
 // peekDocket is the View's, but may spare the disk.

@@ -1,8 +1,10 @@
 package kernel
 
 import (
-	"bytes"
 	"encoding/binary"
+	"slices"
+
+	"github.com/google/btree"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -14,8 +16,20 @@ import (
 
 func docketKey(contract string) []byte { return []byte(docketTable + contract) }
 
-func timerKey(due certificate.Clock, contract string) []byte {
-	return append(binary.BigEndian.AppendUint64([]byte(timerTable), uint64(due)), contract...)
+// A shelvedTimer is how the key of a timer on the shelf ends, after its owner: when it is due, and then its contract.
+type shelvedTimer string
+
+func shelvedTimerOf(f *folder) shelvedTimer {
+	return shelvedTimer(append(record.Number(uint64(f.docket.Due)), f.contract...))
+}
+
+func (t shelvedTimer) due() certificate.Clock {
+	return certificate.Clock(binary.BigEndian.Uint64([]byte(t[:8])))
+}
+
+func (t shelvedTimer) contract() string { return string(t[8:]) }
+func (t shelvedTimer) key(owner string) []byte {
+	return []byte(timerTable + owner + "\x00" + string(t))
 }
 
 // peekDocket returns a contract's docket, or nil. It must be loaded before it is changed.
@@ -37,7 +51,7 @@ func (k *Kernel) loadDocket(f *folder) *docket {
 	f.setDocket(*d)
 	k.state.ShelvedDockets--
 	if d.Due > 0 {
-		k.host.Shelf.Delete(timerKey(d.Due, f.contract))
+		k.host.Shelf.Delete(shelvedTimerOf(f).key(d.Owner))
 	}
 	k.arm(f)
 	return f.docket
@@ -68,10 +82,16 @@ func (t timer) before(u timer) bool {
 	return t.folder.contract < u.folder.contract
 }
 
-func (k *Kernel) timerIsDue() bool {
-	first, ok := k.timers.Min()
-	return ok && first.due <= k.state.Now.Clock
+// timersOf returns an owner's timers in memory.
+func (k *Kernel) timersOf(owner string) *btree.BTreeG[timer] {
+	const degree = 32
+	if k.timers[owner] == nil {
+		k.timers[owner] = btree.NewG(degree, timer.before)
+	}
+	return k.timers[owner]
 }
+
+func (k *Kernel) startTimer(f *folder) { k.timersOf(f.docket.Owner).ReplaceOrInsert(f.timer()) }
 
 func (k *Kernel) setTimer(f *folder, due certificate.Clock) {
 	d := k.loadDocket(f)
@@ -85,31 +105,43 @@ func (k *Kernel) setTimer(f *folder, due certificate.Clock) {
 func (k *Kernel) arm(f *folder) {
 	k.stirred = append(k.stirred, f)
 	if due := f.docket.Due; 0 < due && due <= k.state.Now.Clock {
-		k.timers.ReplaceOrInsert(f.timer())
+		k.startTimer(f)
 	}
 }
 
-// loadDue loads the dockets whose timers are due, as many as a block can settle.
-func (k *Kernel) loadDue() {
-	if k.state.ShelvedDockets == 0 {
-		return
-	}
-	for _, contract := range k.dueNow() {
-		if d := k.readAhead.byContract[contract]; d == nil || d.docket != nil {
-			k.loadDocket(k.openFolder(contract))
+// ownersDueOnShelf returns, in order, those that may have a timer there which is due by some time.
+func (k *View) ownersDueOnShelf(clock certificate.Clock) (owners []string) {
+	for owner, first := range k.state.FirstTimers {
+		if shelvedTimer(first).due() <= clock {
+			owners = append(owners, owner)
 		}
 	}
+	slices.Sort(owners)
+	return owners
 }
 
-func (k *View) dueOnShelf(clock certificate.Clock) (contracts []string) {
-	end := timerKey(clock+1, "")
-	for key := range k.host.Shelf.From([]byte(timerTable)) {
-		if len(contracts) == mostTakenUp || bytes.Compare(key, end) >= 0 {
-			break
-		}
-		contracts = append(contracts, string(key[len(end):]))
+// dueOnShelf returns the first of an owner's timers there that are due by some time, and the timer that follows them, or "".
+func (k *View) dueOnShelf(owner string, clock certificate.Clock, most int) (due []shelvedTimer, next shelvedTimer) {
+	first := shelvedTimer(k.state.FirstTimers[owner])
+	if first == "" || first.due() > clock {
+		return nil, first
 	}
-	return contracts
+	for key := range shelving.Under(k.host.Shelf, shelvedTimer("").key(owner), []byte(first)) {
+		if t := shelvedTimer(key); len(due) == most || t.due() > clock {
+			return due, t
+		}
+		due = append(due, shelvedTimer(key))
+	}
+	return due, ""
+}
+
+// noteFirstTimer says that an owner has no earlier timer on the shelf, or none at all if it is "".
+func (k *Kernel) noteFirstTimer(owner string, first shelvedTimer) {
+	if first == "" {
+		delete(k.state.FirstTimers, owner)
+	} else {
+		k.state.FirstTimers[owner] = []byte(first)
+	}
 }
 
 // restDockets ends a block. Of the dockets that it has stirred, those whose heads are not in memory go on the shelf.
@@ -126,7 +158,7 @@ func (k *Kernel) restDockets() {
 		case head == nil || !head.inMemory:
 			k.shelveDocket(f)
 		case d.Due > 0:
-			k.timers.ReplaceOrInsert(f.timer())
+			k.startTimer(f)
 		}
 	}
 	k.stirred = emptied(k.stirred)
@@ -152,8 +184,12 @@ func (d *docket) nears(position uint64) bool { return !d.Stalled && position-d.H
 func (k *Kernel) shelveDocket(f *folder) {
 	k.forgetDocket(f)
 	k.host.Shelf.Put(docketKey(f.contract), record.Encode(f.docket))
-	if due := f.docket.Due; due > 0 {
-		k.host.Shelf.Put(timerKey(due, f.contract), []byte{1})
+	if owner := f.docket.Owner; f.docket.Due > 0 {
+		t := shelvedTimerOf(f)
+		k.host.Shelf.Put(t.key(owner), []byte{1})
+		if first, has := k.state.FirstTimers[owner]; !has || t < shelvedTimer(first) {
+			k.noteFirstTimer(owner, t)
+		}
 	}
 	k.dropDocket(f)
 	k.state.ShelvedDockets++

@@ -53,8 +53,9 @@ const (
 // isByTime reports whether a place in an order is the moment from which it may be served. Every ticket has those.
 func (o Order) isByTime() bool { return o == ByTurn || o == ByDeadline }
 
-// mostListed is how many questions a listed ticket holds, since it may be read for each of them. listedWork is the price of reading one's name.
-const mostListed, listedWork = 1000, time.Microsecond
+// A ticket's questions come back together, and a listed ticket may be read for each of them. So a ticket takes no more once
+// their prices come to ticketWork. listedWork is the price of reading one's name.
+const ticketWork, listedWork = 1000 * leastWork, time.Microsecond
 
 // mostResting is how many that are not yet due are passed over, in looking for the most senior that is.
 const mostResting = 256
@@ -155,7 +156,7 @@ func (k *Kernel) shelve(h *Hearing) {
 
 // tickets returns those of a hearing's questions, and the [stay.Ticket] of each.
 func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket, listed map[*Question]*record.QuestionID) {
-	places, listed := map[Line]int{}, map[*Question]*record.QuestionID{}
+	places, prices, listed := map[Line]int{}, map[Line]work{}, map[*Question]*record.QuestionID{}
 	for _, q := range h.waiting {
 		rank, since := k.rankOf(q)
 		line, turn := Line{Payer: k.WaitsAs(q), Rank: rank}, due
@@ -167,10 +168,11 @@ func (k *Kernel) tickets(h *Hearing, due certificate.Clock) (tickets []ticket, l
 		}
 		mayMove := rank != Front || q.state.Record.Held() != nil // see [Kernel.wake]
 		lists := q.state.Record.Position > 0 && mayMove
-		if i, has := places[line]; !has || len(tickets[i].Waiting) >= mostListed && (lists || tickets[i].Listed) {
-			places[line] = len(tickets)
+		if price, has := prices[line]; !has || price >= work(ticketWork) {
+			places[line], prices[line] = len(tickets), 0
 			tickets = append(tickets, ticket{Line: line, Place: [orders]certificate.Clock{turn, q.Deadline()}, Queued: due <= k.state.Now.Clock, Hearing: h.ID()})
 		}
+		prices[line] += q.work()
 		t := &tickets[places[line]]
 		t.Place[ByTurn], t.Place[ByDeadline] = min(t.Place[ByTurn], turn), min(t.Place[ByDeadline], q.Deadline())
 		if (q.state.HeadStart > 0 || line.Rank == Middle) && !t.Queued {
@@ -238,10 +240,10 @@ func (k *Kernel) bringForward(contract string, d *docket) bool {
 		if position > d.LastOther {
 			break
 		}
-		if unfinished = k.spent.settling.over(); unfinished {
+		if unfinished = k.pace.settling.over(); unfinished {
 			break
 		}
-		k.spent.settling += work(leastWork)
+		k.pace.settling.spent += work(leastWork)
 		keys = append(keys, rearKey(place{contract, position}))
 	}
 	for _, key := range keys {
@@ -265,7 +267,7 @@ func (k *Kernel) bringHeadForward(q *Question) {
 		return
 	}
 	t, by := shelving.Decode[ticket](k.host.Shelf.Get(ticketKey(*q.state.Stay.Ticket))), BySeniority
-	k.spent.settling += work(leastWork + time.Duration(len(t.Waiting))*listedWork)
+	k.pace.settling.spent += work(leastWork + time.Duration(len(t.Waiting))*listedWork)
 	if t.Queued {
 		by = ByTurn
 	}
@@ -365,7 +367,8 @@ type Turn struct {
 
 // Resume is a move: it brings back so many of the hearings that are due in a line, and calls again each seat
 // that still owes them something. None passes another. The lines share a block's time for this equally.
-// Steering bounds how many hearings come back, but not the questions on each. So the line's payer pays for all but a plain one.
+// Steering bounds how many hearings come back, but not the questions on each. So the line's payer pays for all but a plain one,
+// and those are throttled: a line has its equal share of the block's time for waking, and more while there is any.
 func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
 	var keys [][]byte
 	resting := 0
@@ -379,13 +382,17 @@ func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
 		}
 		keys = append(keys, bytes.Clone(key))
 	}
-	lines, spent := work(len(k.state.Lines)), work(0)
+	lines, waking := work(len(k.state.Lines)), &k.pace.waking
+	spent, wokenBefore := work(0), waking.spent
 	for i, key := range keys {
 		turn.Next = certificate.Clock(binary.BigEndian.Uint64(key))
 		if i >= most || (lines * spent).over() {
 			break
 		}
 		t := shelving.Decode[ticket](k.host.Shelf.Get(append(line.prefix(by), key...)))
+		if len(t.Waiting) > 1 && min(waking.spent, lines*(waking.spent-wokenBefore)) >= waking.allowed {
+			break
+		}
 		if !k.host.Books.Fits(line.Payer, len(t.Waiting), t.Bytes) {
 			turn.Cramped = true
 			break
@@ -399,8 +406,9 @@ func (k *Kernel) Resume(line Line, by Order, most int) (turn Turn) {
 			k.resume(h)
 			turn.Resumed = append(turn.Resumed, h)
 		}
-		turn.Next = 0
-		k.host.Books.PayTurn(line.Payer, time.Duration(spent-before)-leastWork)
+		excess := spent - before - work(leastWork)
+		turn.Next, waking.spent = 0, waking.spent+excess
+		k.host.Books.PayTurn(line.Payer, time.Duration(excess))
 	}
 	return turn
 }
@@ -424,7 +432,7 @@ func (k *Kernel) rejoin(h *Hearing, t *ticket, spent *work) {
 		if q.state.Record.Held() == nil && q.LinksDue() > h.state.Origin.LinksDue { // An appeal's hearing has one question.
 			h.state.Origin.LinksDue, h.served = q.LinksDue(), nil
 		}
-		spent.takeUp(q)
+		*spent += q.work()
 		k.attach(h, q)
 	}
 	k.touch(h)

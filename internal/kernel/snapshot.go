@@ -26,6 +26,7 @@ func (k *Kernel) Freeze(workers Workers) iter.Seq[[]byte] {
 	first := preamble{State: k.state, Questions: len(k.questions), Hearings: len(live)}
 	first.State.Keyed, first.State.Turns = slices.Clone(k.state.Keyed), slices.Clone(k.state.Turns)
 	first.State.Lines, first.State.Leads = maps.Clone(k.state.Lines), append([]lead{}, k.state.Leads...)
+	first.State.FirstTimers, first.State.Unheard = maps.Clone(k.state.FirstTimers), maps.Clone(k.state.Unheard)
 	var dockets []contractsDocket
 	var questions [][]questionState
 	var hearings [][]byte
@@ -143,7 +144,7 @@ func Restore(host Host, snapshot []byte) (_ *Kernel, rest []byte, err error) {
 		f := k.openFolder(contract)
 		f.setDocket(*d)
 		if d.Due > 0 {
-			k.timers.ReplaceOrInsert(f.timer())
+			k.startTimer(f)
 		}
 	}
 	var records certificate.Series

@@ -264,15 +264,28 @@ func (k *Kernel) sweepOn(f *folder, d *docket) (unfinished bool) {
 	return true
 }
 
+// reviewBehind goes on with [docket.Behind], and reports whether it ran out of time.
+func (k *Kernel) reviewBehind(f *folder, d *docket) (unfinished bool) {
+	if d.Behind == nil {
+		return false
+	}
+	rest := sweep{Next: k.review(f, max(d.Behind.Next, d.Head), d.Behind.Until, certificate.UsualReviews), Until: d.Behind.Until}
+	d.Behind = nil
+	if rest.Next <= rest.Until {
+		d.Behind = &rest
+	}
+	return d.Behind != nil
+}
+
 // review files those that are due from one position to another, on questions that have had fewer than so many.
 // It returns the first position that it has had no time for, or that follows the last.
 func (k *Kernel) review(f *folder, position, last uint64, most int) uint64 {
 	told := len(k.touched)
-	for ; position <= last && !k.spent.settling.over(); position++ {
-		k.spent.settling += work(leastWork)
+	for ; position <= last && !k.pace.settling.over(); position++ {
+		k.pace.settling.spent += work(leastWork)
 		if q := k.peekAt(f, position); q != nil && k.needsReview(q, most) {
 			k.file(q, *k.dueReview(q))
-			k.spent.settling.takeUp(q)
+			k.pace.settling.spent += q.work()
 		}
 	}
 	for _, h := range k.touched[told:] { // Steering has had its look, and a restored kernel would not tell it of these before their seal.
