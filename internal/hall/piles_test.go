@@ -281,7 +281,9 @@ func TestParkedClaimsWakeAtABoundedRate(t *testing.T) {
 	delete(p.pages, "parked")
 	p.quicken()
 	p.order(record.Release, "hoard")
-	p.letOut(p.woken(), 120*time.Millisecond)
+	woken := p.woken()
+	p.size -= woken(hall.Effects{}) // in the block of the release
+	p.letOut(woken, 120*time.Millisecond)
 	p.wantAllFinal()
 }
 
