@@ -32,7 +32,7 @@ var mayKnow = map[string]string{
 	"certificate":      "record contract ballot rules rules/payout upgrade/stream prefetch",
 	"kernel":           "record contract ballot rules certificate shelving spending rules/payout upgrade/stream prefetch throttle",
 	"steering":         "record ballot rules/count certificate kernel spending prefetch",
-	"hall":             "record accounts spending contract ballot certificate kernel steering upgrade/stream prefetch",
+	"hall":             "record accounts spending contract ballot certificate kernel steering upgrade/stream prefetch throttle",
 	"evidence":         "record contract web/dfa web/source",
 	"judge":            "record evidence contract certificate kernel web/article web/source",
 	"judge/runner":     "record contract certificate kernel judge spending web model durable errand",

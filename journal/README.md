@@ -112,6 +112,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [archive](archive.md) | Move old history to a folder or a bucket that nobody need trust. |
 | [lists](lists.md) | Add results up by class in a tree, and let lists and totals read only what they want. |
 | [long-windows](long-windows.md) | Read the questions of ending windows ahead, and let the shelf grow to 14 million. |
+| [letting-a-pile-out](letting-a-pile-out.md) | Throttle the work that has piled up by the clock and the seals, with turns by owner. |
 | [leaping](leaping.md) | Let an empty disk vote once it has the sealed ids, and fetch old results afterward. |
 | [incremental backups](incremental-backups.md) | Copy and check each closed file once, and scrub by sample. |
 | [snapshots](snapshots.md) | Prune the log, and let a node that is far behind verify history forward from any peer. |

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/throttle"
 )
 
 // A clock keeps the network's own time, by which windows, patience and deadlines run.
@@ -81,6 +82,11 @@ func (c *clock) within(voted, dated time.Duration) time.Duration {
 
 func (c *clock) forBooks() accounts.Now {
 	return accounts.Now{Height: c.Now.Height, Clock: c.Now.Clock, Unix: c.Now.Unix, Tick: c.Tick, Unsealed: c.oldestUnsealed()}
+}
+
+func (c *clock) forThrottle(elapsed time.Duration) throttle.Log {
+	oldest := c.oldestUnsealed()
+	return throttle.Log{Elapsed: elapsed, Tick: c.Tick, Unsealed: oldest, IsLate: oldest > 0 && c.Now.Height > oldest+usualSealing}
 }
 
 // oldestUnsealed returns 0 if no height awaits its seal.

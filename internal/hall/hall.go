@@ -84,7 +84,7 @@ func (h *Hall) Apply(block Block) Effects {
 	}
 	h.clock.Stopped = h.books.IsClosed()
 	now := h.clock.tick(block)
-	h.kernel.Begin(now, h.clock.Tick, h.clock.oldestUnsealed())
+	h.kernel.Begin(now, h.clock.forThrottle(now.Clock-h.Now().Clock))
 	if block.Change != nil {
 		h.change(block.Change)
 	}

@@ -180,6 +180,35 @@ func TestAPileWaitsForTheSeals(t *testing.T) {
 	}
 }
 
+// Each validator takes eight times the price. A node refuses its clients once it is 12 blocks behind the log.
+func TestSlowValidatorsKeepUpWithTheLogWhileAPileIsLetOut(t *testing.T) {
+	t.Parallel()
+	const slowness, settlingIn = 8, 50
+	p := behindAnAppeal(t)
+	delete(p.pages, "head")
+	var unsealed []hall.Seal
+	applied := map[uint64]time.Time{} // when the validators have done a block's work
+	p.tamper = func(block *hall.Block) {
+		unsealed, block.Seals = append(unsealed, block.Seals...), nil
+		for len(unsealed) > 0 && !applied[unsealed[0].Height].After(block.Time) {
+			block.Seals, unsealed = append(block.Seals, unsealed[0]), unsealed[1:]
+		}
+	}
+	var free time.Time
+	for i, busy := 0, 0; i < 3000 && p.hall.Open() > 0; i++ {
+		effects := p.quickBlock()
+		if free.Before(p.now) {
+			free = p.now
+		}
+		free = free.Add(slowness * p.price * time.Duration(endedOfPayer(effects)))
+		applied[effects.Now.Height], busy = free, busy+min(len(p.ended), 1)
+		if behind := free.Sub(p.now) / quickBlock; busy > settlingIn && behind >= 12 {
+			t.Fatalf("%d blocks into the release, the validators are %d behind", busy, int(behind))
+		}
+	}
+	p.wantAllFinal()
+}
+
 func TestAPileBehindAnUnansweredQuestionIsAcceptedAtABoundedRate(t *testing.T) {
 	t.Parallel()
 	p := newPile(t, "order: submission\nappeal_window: 1m")

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/throttle"
 )
 
 const source = `
@@ -167,7 +168,7 @@ func (w *world) fork(snapshot []byte) *world {
 func (w *world) block(lasts time.Duration, act func()) (kernel.Effects, error) {
 	before, was := w.open(), w.k.Now()
 	w.attempted, w.sealedBefore = nil, w.sealed
-	w.k.Begin(certificate.Moment{Height: was.Height + 1, Clock: was.Clock + lasts, Unix: (was.Clock + lasts + w.halted).Milliseconds()}, lasts, 0)
+	w.k.Begin(certificate.Moment{Height: was.Height + 1, Clock: was.Clock + lasts, Unix: (was.Clock + lasts + w.halted).Milliseconds()}, throttle.Log{Elapsed: lasts, Tick: lasts})
 	act()
 	w.k.Touched()
 	effects := w.k.End(w.proposer)

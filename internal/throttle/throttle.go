@@ -3,6 +3,7 @@
 //
 // So the work gets a share of the hall's own time, by the prices that rations use. Validators may be far slower than
 // those prices suppose. A seal shows that most have applied a block, so only a few blocks' work may be ahead of the seals.
+// If even that makes the seals late, less may be ahead, much as a TCP sender narrows its window.
 package throttle
 
 import "time"
@@ -12,6 +13,9 @@ const (
 	leastBurst = 300 * time.Millisecond // that can be saved up for one block, however quick the log is
 
 	blocksAhead, leastAhead = 3, 400 * time.Millisecond // of the seals
+
+	// The room ahead of the seals is counted in parts. A late seal takes a quarter of those that are left, and any other block gives one back.
+	allParts, fewestParts = 128, 8
 )
 
 // A Log is how the log stands as a block begins.
@@ -19,6 +23,7 @@ type Log struct {
 	Elapsed  time.Duration // since the last block
 	Tick     time.Duration // between blocks, lately
 	Unsealed uint64        // the oldest height that awaits its seal, or 0
+	IsLate   bool          // that seal would have come by now, if the validators kept up
 }
 
 // A Throttle is part of the state. A copy that is made between blocks does not change with it.
@@ -26,6 +31,7 @@ type Throttle struct {
 	_        struct{}      `cbor:",toarray"`
 	Credit   time.Duration // from its share of the time
 	Unsealed []done        // oldest first
+	Withheld int           // parts of the room
 }
 
 type done struct {
@@ -40,14 +46,23 @@ func Rested() Throttle { return Throttle{Credit: leastBurst} }
 // Begin starts a block, and returns how much work that may do. That is negative while earlier blocks' excess is being paid off.
 func (t *Throttle) Begin(log Log) time.Duration {
 	t.Credit = min(t.Credit+log.Elapsed/100*share, max(log.Tick/100*share, leastBurst))
-	room, earlier := max(blocksAhead*log.Tick, leastAhead), t.Unsealed
+	ahead, earlier := time.Duration(0), t.Unsealed
 	t.Unsealed = nil
 	for _, block := range earlier {
 		if log.Unsealed > 0 && block.Height >= log.Unsealed {
-			room, t.Unsealed = room-block.Work, append(t.Unsealed, block)
+			ahead, t.Unsealed = ahead+block.Work, append(t.Unsealed, block)
 		}
 	}
-	return min(t.Credit, room)
+	if log.IsLate && ahead > t.room(log)/2 { // Otherwise other work is to blame.
+		t.Withheld = min(t.Withheld+(allParts-t.Withheld)/4, allParts-fewestParts)
+	} else {
+		t.Withheld = max(t.Withheld-1, 0)
+	}
+	return min(t.Credit, t.room(log)-ahead)
+}
+
+func (t *Throttle) room(log Log) time.Duration {
+	return max(blocksAhead*log.Tick, leastAhead) * time.Duration(allParts-t.Withheld) / allParts
 }
 
 // Spend notes the work that a block has done, which may be more than it was allowed.
