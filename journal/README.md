@@ -110,6 +110,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [segments](segments.md) | Append history to files, name hearings by digest, and find ids without filters. |
 | [shelf](shelf.md) | Keep on disk only the shelf of the saved checkpoint, and seal it by a sum that needs no rereading. |
 | [archive](archive.md) | Move old history to a folder or a bucket that nobody need trust. |
+| [packs-as-donors](packs-as-donors.md) | A node checks anybody's pack against the seals, with the code that checks a peer's history. |
 | [lists](lists.md) | Add results up by class in a tree, and let lists and totals read only what they want. |
 | [long-windows](long-windows.md) | Read the questions of ending windows ahead, and let the shelf grow to 14 million. |
 | [letting-a-pile-out](letting-a-pile-out.md) | Throttle the work that has piled up by the clock and the seals, with turns by owner. |
@@ -250,4 +251,5 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [adjusters](adjusters.md) | A ruling is one more loss in the ledger. It takes all the time that its claim could have had, so a wrong date cannot have a loss paid twice. |
 | [hurricane tracks](tracks.md) | Validators agree on a storm's track once, and each policy measures from its own place. |
 | [transcripts](transcripts.md) | The log has 16 bytes for the pages behind a payout, and four validators keep the rest. A model's name is sealed once, and not with each vote. |
+| [restored halls](restored-halls.md) | Each cache has an owner, and a second hall that remembers nothing follows the first in stories, random lives and the swarm. |
 | [retries](retries.md) | A retry is an ordinary claim under a key that names the old one. The ledger pays it once, and the hall keeps nothing for it. |
