@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/throttle"
 )
 
 // A node calls Expect with no lock, while others foresee appeals. Those look at dockets, so what was read ahead must stay out of their sight.
@@ -14,7 +15,7 @@ func TestWhatIsReadAheadIsOutOfSightUntilItsBlock(t *testing.T) {
 	if f.knowsShelf || k.readAhead.byContract != nil {
 		t.Error("it has changed what others may be reading")
 	}
-	k.Begin(certificate.Moment{Height: 1, Clock: 1})
+	k.Begin(certificate.Moment{Height: 1, Clock: 1}, throttle.Log{})
 	if f.onShelf != read || k.readAhead.byContract["due"] == nil {
 		t.Error("the block has not been given it")
 	}

@@ -130,6 +130,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 
 ## Overload
 
+- [BRIM1](BRIM1-one-appeal-stops-every-node.md): when an appeal on a busy policy ended, every node refused everyone for minutes
 - [V1](V1-no-door.md): overload was never refused, and acknowledged claims were lost to their patience
 - [V2](V2-one-line-for-all.md): new questions, or a neighbour's dead sites, kept parked claims from ever ending
 - [V3](V3-passed-over.md): a short outage on a busy network cost a claim its whole patience
