@@ -69,7 +69,7 @@ func withKeepers(name string, keepers []record.Validator, n, numbers int, isMemb
 }
 
 func (b *Books) considerConfigure(v *requestState) (Action, *Refusal) {
-	if refusal := b.mayBuild(v.account); refusal != nil {
+	if refusal := cmp.Or(b.mayBuild(v.account), v.mayAddReader()); refusal != nil { // A keeper is sent the statements.
 		return nil, refusal
 	}
 	var wanted record.Preferences

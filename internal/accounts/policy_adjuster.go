@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -33,7 +34,7 @@ func (b *Books) checkEnrolled(adjuster string) *Refusal {
 func (b *Books) planAdjuster(v *requestState, c *Contract, m *moving) (*edit, *Refusal) {
 	name := *m.Adjuster
 	if name != "" {
-		if refused := b.checkEnrolled(name); refused != nil {
+		if refused := cmp.Or(v.mayAddReader(), b.checkEnrolled(name)); refused != nil {
 			return nil, refused
 		} else if refused := c.mayName(name, m.from); refused != nil {
 			return nil, refused

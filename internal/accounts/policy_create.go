@@ -142,6 +142,14 @@ func blindPublisher() *Refusal {
 	return refusal(Forbidden, "key", "it cannot make public what it may not read")
 }
 
+// mayAddReader keeps a key from giving anyone a right to read that it lacks itself. A consent counts, since the last one makes the change.
+func (v *requestState) mayAddReader() *Refusal {
+	if v.key.Scopes.Has(record.ScopeRead) {
+		return nil
+	}
+	return refusal(Forbidden, "key", "it cannot let another read what it may not read itself; use one with the scope read too")
+}
+
 // tooCostly refuses a request for its price. That can fall if it repeats contracts, which are priced by their size.
 func tooCostly(repeated []draft, format string, most int) *Refusal {
 	r := refusal(Invalid, "contracts", format, most)

@@ -40,6 +40,9 @@ func (b *Books) planNewHolderKey(v *requestState, c *Contract, m *moving) (*edit
 		}
 		return e, nil
 	}
+	if refused := v.mayAddReader(); refused != nil {
+		return nil, refused
+	}
 	isAgreed, refused := e.agree(v.App, m, "it gives the holder another key")
 	if isAgreed {
 		c.Holder = key

@@ -94,6 +94,10 @@ func (b *Books) planMove(v *requestState, c *Contract, body []byte) (*edit, *Ref
 		if len(c.Proposal.Waiting) > 0 {
 			return e, nil
 		}
+		v.work += time.Duration(contract.Weight(c.Proposal.Move)) * byteWork
+		if m, refused = b.readMove(c, c.Proposal.Move); refused != nil { // What is made is what was proposed, and never the consent's own words.
+			return nil, refused
+		}
 	}
 	e.work = func() *Refusal {
 		before := c.copy()
@@ -170,10 +174,12 @@ func (m *moving) proposal() []byte {
 	return spelled
 }
 
-// sortedJSON returns nil for an object with no members.
+// sortedJSON returns nil only for an object with no members. What it cannot read, it leaves as it is, and so equal to nothing else.
 func sortedJSON(object []byte) []byte {
 	var members map[string]any
-	if json.Unmarshal(object, &members) != nil || len(members) == 0 {
+	if json.Unmarshal(object, &members) != nil {
+		return object
+	} else if len(members) == 0 {
 		return nil
 	}
 	sorted, _ := json.Marshal(members) // it has just been decoded

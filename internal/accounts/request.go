@@ -282,6 +282,9 @@ func (b *Books) consider(v *requestState) (Action, *Refusal) {
 	if refusal := v.permitted(); refusal != nil {
 		return nil, refusal
 	}
+	if refusal := v.checkVerbatim(); refusal != nil {
+		return nil, refusal
+	}
 	switch v.Kind {
 	case record.Ask:
 		return b.considerAsk(v)

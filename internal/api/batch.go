@@ -136,7 +136,9 @@ func (s *server) readRow(ctx context.Context, from Credentials, raw rawRow) (*su
 		return s.asking(ctx, from, row.Contract, row.Key, AskBody{object{row.Args}, object{row.Metadata}, row.Links, row.Statement, row.Salt})
 	}
 	if from.Authorization != "" { // The node signs, and from.App is unchecked.
-		if strictjson.Unmarshal(raw.RawMessage, &row) != nil || row.Contract == "" {
+		if err := strictjson.UnmarshalPlain(raw.RawMessage, &row); err != nil {
+			return nil, refuse(http.StatusUnprocessableEntity, "row", shape+": %v", err)
+		} else if row.Contract == "" {
 			return nil, refuse(http.StatusUnprocessableEntity, "row", shape)
 		} else if !record.Printable(row.Key) {
 			return nil, refuse(http.StatusUnprocessableEntity, "key", "send printable ASCII, without spaces")

@@ -14,6 +14,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/tallyhall/tallyhall/client"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
 
 // operations has the document's prose: a "# Tag" for each group, and under it a
@@ -31,15 +32,7 @@ func document() huma.Config {
 	config.CreateHooks, config.SchemasPath, config.DocsPath = nil, "", ""
 	config.RejectUnknownQueryParameters = true // A misspelt filter must not pass for no filter.
 	config.OnAddOperation = append(config.OnAddOperation, func(_ *huma.OpenAPI, op *huma.Operation) { op.BodyReadTimeout = bodyLate })
-	format := huma.Format{
-		Marshal: func(w io.Writer, v any) error {
-			encoder := json.NewEncoder(w)
-			encoder.SetEscapeHTML(false)
-			return encoder.Encode(v)
-		},
-		Unmarshal: json.Unmarshal,
-	}
-	config.Formats = map[string]huma.Format{"application/json": format, "json": format}
+	config.Formats = formats(unmarshalExactly)
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{
 		"token": {Type: "http", Scheme: "bearer", Description: "From `tallyhall token create`. The node that you send it to can use it too, so the SDKs sign with it instead."},
 		"app":   {Type: "apiKey", In: "header", Name: client.HeaderApp, Description: "The application that signed."},
@@ -47,6 +40,27 @@ func document() huma.Config {
 			"`Tallyhall-Key` gives the public key. A write also has `Tallyhall-Until`, and a read or a call about a webhook has `Tallyhall-Time`. docs/API.md says what to sign."},
 	}
 	return config
+}
+
+func formats(unmarshal func([]byte, any) error) map[string]huma.Format {
+	format := huma.Format{
+		Marshal: func(w io.Writer, v any) error {
+			encoder := json.NewEncoder(w)
+			encoder.SetEscapeHTML(false)
+			return encoder.Encode(v)
+		},
+		Unmarshal: unmarshal,
+	}
+	return map[string]huma.Format{"application/json": format, "json": format}
+}
+
+// unmarshalExactly keeps a node from choosing between two meanings of a body, and then signing one for its sender.
+// What goes on the log as it was written is left to the books, so one bad row of a batch fails alone.
+func unmarshalExactly(data []byte, v any) error {
+	if err := json.Unmarshal(data, v); err != nil {
+		return err
+	}
+	return strictjson.CheckNames(data, v)
 }
 
 // What each status means, with its codes.

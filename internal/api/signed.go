@@ -2,6 +2,7 @@ package api
 
 import (
 	"crypto/ed25519"
+	"encoding/json"
 	"net/http"
 	"strings"
 
@@ -22,6 +23,7 @@ import (
 // signedRoutes are the API's routes without its schema.
 func (s *server) signedRoutes() *http.ServeMux {
 	mux, config := http.NewServeMux(), document()
+	config.Formats = formats(json.Unmarshal)
 	config.OnAddOperation = append(config.OnAddOperation, func(_ *huma.OpenAPI, op *huma.Operation) {
 		op.SkipValidateParams, op.SkipValidateBody = true, true
 	})

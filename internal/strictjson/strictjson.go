@@ -1,6 +1,8 @@
-// Package strictjson reads JSON in which nothing may go unread, so that a
-// misspelt setting is not silently ignored, and a signed file has no room for
-// what its signers never saw.
+// Package strictjson reads JSON that has one meaning, and in which nothing goes unread. So a misspelt
+// setting is not silently ignored, and what was signed is the same to Go, Python, JavaScript and a person.
+//
+// Go alone matches names in any case, lets the last of two members win, and replaces text that is
+// not Unicode. Other parsers differ in each of those, and in how large a number or how deep a list they take.
 package strictjson
 
 import (
@@ -13,8 +15,17 @@ import (
 // WithoutMark drops the byte-order mark with which some editors begin a file.
 func WithoutMark(file []byte) []byte { return bytes.TrimPrefix(file, []byte("\ufeff")) }
 
-// Unmarshal is like [json.Unmarshal], but refuses a key that v has no field for.
+// Unmarshal is like [json.Unmarshal], but refuses whatever [Check] or [CheckNames] does, and a member that v has no field for.
 func Unmarshal(data []byte, v any) error {
+	if err := Check(data); err != nil {
+		return err
+	}
+	return UnmarshalPlain(data, v)
+}
+
+// UnmarshalPlain is [Unmarshal] without [Check], for a reply of the API. That keeps
+// some members as their senders wrote them, perhaps under rules that were less strict.
+func UnmarshalPlain(data []byte, v any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(v); err != nil {
@@ -23,5 +34,5 @@ func Unmarshal(data []byte, v any) error {
 	if _, err := decoder.Token(); err != io.EOF {
 		return errors.New("something follows its end")
 	}
-	return nil
+	return CheckNames(data, v)
 }
