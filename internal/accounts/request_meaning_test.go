@@ -10,8 +10,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// signed signs a request again, after a change.
-func signed(r record.Request, change func(*record.Request)) record.Request {
+// resigned signs a request again, after a change.
+func resigned(r record.Request, change func(*record.Request)) record.Request {
 	change(&r)
 	r.Sign(network, keyOf(r.App))
 	return r
@@ -37,16 +37,16 @@ func TestARequestWithTwoMeaningsIsRefused(t *testing.T) {
 		}},
 		{s.creating("q", `"metadata":{"a":1}`), `"a":1}`, []string{`"a":1},"Public":true`, `"a":1,"a":2}`, `"a":1e999}`, `"a":1},"cover":{"Waiting":"1h"}`}},
 		{request(record.Amend, "p", `{"params":{"payout":5}}`), `5}`, []string{`1e999,"payout":5}`, `5},"Params":{"payout":6}`}},
-		{request(record.Renew, "p", `{"until":`+in(20*day)+`}`), `"until"`, []string{`"Until"`}},
 		{request(record.Watch, "p", `{"every":"1h","args":{"incident":"a"}}`), `"a"`, []string{`"a","incident":null`}},
 		{request(record.Move, "p", `{"params":{"payout":7}}`), `7`, []string{`6,"payout":7`}},
+		{request(record.Renew, "p", `{"until":`+in(20*day)+`}`), `"until"`, []string{`"Until"`}},
 		{request(record.ChangeAll, "", `{"contracts":["p"],"filter":{"id":"p"},"cancel":{"version":0}}`), `"version"`, []string{`"Version"`}},
 		{s.addingKey("insurer", "new", record.ScopeRead, 0), `"scopes"`, []string{`"scopes":["ask"],"scopes"`}},
 		{request(record.Configure, "", `{"keepers":[1]}`), `[1]`, []string{`[1],"Keepers":[2]`}},
 		{request(record.SetCap, "", `{"daily":1}`), `1`, []string{`1,"daily":2`}},
 	} {
 		for _, part := range c.spoilt {
-			r := signed(c.sound, func(r *record.Request) { r.Body = bytes.Replace(r.Body, []byte(c.part), []byte(part), 1) })
+			r := resigned(c.sound, func(r *record.Request) { r.Body = bytes.Replace(r.Body, []byte(c.part), []byte(part), 1) })
 			t.Run(r.Kind.String(), func(t *testing.T) {
 				if reply := s.carry(0, r)[0]; codeOf(reply.Refusal) != accounts.Invalid {
 					t.Errorf("%.200s: got %v", r.Body, reply.Refusal)
@@ -67,21 +67,21 @@ func TestMetadataWithTwoMeaningsIsRefused(t *testing.T) {
 		`{"a":1e999}`:                                  accounts.Invalid,
 		`{"a":` + strings.Repeat("[", 64) + strings.Repeat("]", 64) + `}`: accounts.Invalid,
 	} {
-		s.want(code, signed(s.request("insurer", record.Ask, "p", "{}"), func(r *record.Request) { r.Metadata = []byte(metadata) }))
+		s.want(code, resigned(s.request("insurer", record.Ask, "p", "{}"), func(r *record.Request) { r.Metadata = []byte(metadata) }))
 	}
 }
 
 func TestAClaimThatEarlierRulesTookIsNotRefusedWhenItIsSentAgain(t *testing.T) {
 	s := newStage(t)
 	s.create("p", "")
-	r := signed(s.request("insurer", record.Ask, "p", "{}"), func(r *record.Request) { r.Metadata = []byte(`{"note":"\ud83d"}`) })
+	r := resigned(s.request("insurer", record.Ask, "p", "{}"), func(r *record.Request) { r.Metadata = []byte(`{"note":"\ud83d"}`) })
 	s.asked[record.QuestionFor(r.App, r.Key)] = &accounts.Ask{Request: r.Digest(), Contract: "p"}
 	s.want(taken, r)
 }
 
 func TestAConsentMakesTheMoveThatWasProposed(t *testing.T) {
 	s := newStage(t)
-	s.want(taken, s.request("insurer", record.Publish, "", strings.Replace(closure, "How long", "For how long", 1)))
+	s.want(taken, s.request("insurer", record.Publish, "", "version: 2\n"+closure))
 	s.create("p", `"askers":["claimant"]`)
 	const move = `{"template":"closure@2","earlier":"replace"`
 	s.want(taken, s.request("insurer", record.Move, "p", move+`,"propose":true}`))
