@@ -43,7 +43,7 @@ func boundOf(method, target string) bound {
 
 // itemsIn counts the items of lists in valid JSON, since two bytes of it can become a whole [Question].
 // Every value follows a bracket, a brace or a comma, and all but the items also follow a colon.
-// Those within answers, args, params and states are left out. They are kept as text, and a record, a batch or a history may have more.
+// Those within [rawMembers] are left out. They are kept as text, and a true reply may have any number.
 func itemsIn(body []byte) (items int) {
 	inString, inRaw := false, 0 // how deep
 	for at := 0; at < len(body); at++ {
@@ -53,7 +53,7 @@ func itemsIn(body []byte) (items int) {
 		case c == '"':
 			inString = !inString
 		case inString:
-		case inRaw > 0 && (c == '[' || c == '{'), c == '{' && namesRaw(body[:at]):
+		case inRaw > 0 && (c == '[' || c == '{'), c == '{' && namesRaw(body[:at]), c == '[' && bytes.HasSuffix(body[:at], []byte(`"default":`)):
 			inRaw++
 		case inRaw > 0 && (c == ']' || c == '}'):
 			inRaw--
@@ -67,6 +67,15 @@ func itemsIn(body []byte) (items int) {
 	return items
 }
 
+// rawMembers are all that a reply keeps as a json.RawMessage.
+var rawMembers = []string{"answer", "args", "default", "finding", "metadata", "original", "params", "policy_metadata", "ranges", "state"}
+
+// namesRaw reports whether a text ends with the name of one of those, and a colon.
 func namesRaw(before []byte) bool {
-	return slices.ContainsFunc([]string{`"answer":`, `"args":`, `"params":`, `"state":`}, func(name string) bool { return bytes.HasSuffix(before, []byte(name)) })
+	quoted, isName := bytes.CutSuffix(before, []byte(`":`))
+	if !isName {
+		return false
+	}
+	opening := bytes.LastIndexByte(quoted, '"')
+	return slices.Contains(rawMembers, string(quoted[opening+1:]))
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -19,10 +20,10 @@ func (q *Question) CSV() []string {
 		ended = q.EndedAt.Format(time.RFC3339Nano)
 	}
 	return []string{
-		q.ID, Inert(q.Key), q.App, q.Contract, q.Template, string(q.Status), string(q.Outcome), position,
+		q.ID, inertAnywhere(q.Key), q.App, Inert(q.Contract), Inert(q.Template), string(q.Status), string(q.Outcome), position,
 		strconv.FormatInt(q.Award, 10), strconv.FormatInt(q.Paid, 10), q.AskedAt.Format(time.RFC3339Nano), ended,
-		q.Note, Inert(q.Reason), string(q.Answer), string(q.Args), string(q.Metadata), q.Owner,
-		strconv.FormatUint(q.Tokens.Input, 10), strconv.FormatUint(q.Tokens.Output, 10), q.Currency, string(q.PolicyMetadata),
+		q.Note, inertAnywhere(q.Reason), inertJSON(q.Answer), inertJSON(q.Args), inertJSON(q.Metadata), q.Owner,
+		strconv.FormatUint(q.Tokens.Input, 10), strconv.FormatUint(q.Tokens.Output, 10), q.Currency, inertJSON(q.PolicyMetadata),
 	}
 }
 
@@ -32,4 +33,21 @@ func Inert(text string) string {
 		return "'" + text
 	}
 	return text
+}
+
+// Where the decimal mark is a comma, a spreadsheet parts cells at semicolons, and takes no notice of a quote in the middle of
+// a cell. So a new cell may begin after any semicolon or line break in a text.
+var innerFormula = regexp.MustCompile(`[;\t\r\n][;\s"]*[=+\-@]`)
+
+// inertAnywhere is [Inert] for such a spreadsheet too.
+func inertAnywhere(text string) string {
+	return Inert(innerFormula.ReplaceAllStringFunc(text, func(found string) string {
+		sign := len(found) - 1
+		return found[:sign] + "'" + found[sign:]
+	}))
+}
+
+// inertJSON escapes such a semicolon instead, so the value stays the same.
+func inertJSON(value []byte) string {
+	return innerFormula.ReplaceAllStringFunc(string(value), func(found string) string { return strings.ReplaceAll(found, ";", `\u003b`) })
 }

@@ -88,6 +88,7 @@ func (v *Verifier) Open(q *Question) error {
 	if err != nil {
 		return err
 	}
+	q.withholdAmbiguous(&proved)
 	return sameFields(q, &proved)
 }
 

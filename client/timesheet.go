@@ -69,7 +69,7 @@ func (t *Timesheet) WriteCSV(to io.Writer) error {
 	const header = "month,index,name,operator,seats,votes,dissents,absences,input_tokens,output_tokens,reported_input_tokens,reported_output_tokens"
 	rows := [][]string{strings.Split(header, ",")}
 	for _, w := range t.Validators {
-		row := []string{Inert(t.Month), fmt.Sprint(w.Index), Inert(w.Name), Inert(w.Operator)}
+		row := []string{Inert(t.Month), fmt.Sprint(w.Index), inertAnywhere(w.Name), inertAnywhere(w.Operator)}
 		for _, n := range []uint64{w.Seats, w.Votes, w.Dissents, w.Absences, w.Tokens.Input, w.Tokens.Output, w.Reported.Input, w.Reported.Output} {
 			row = append(row, fmt.Sprint(n))
 		}

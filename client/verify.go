@@ -92,6 +92,7 @@ func (v *Verifier) Statement(proof Proof) (record.Statement, error) {
 // Result checks every field of an ended question against its proof, the
 // receipt aside. Its JSON may have been reformatted, but not changed. If it has no
 // Outcome, as in a file that an earlier release saved, it is given the proved one. So it is with Quotes.
+// The args of a one-off question that has two meanings are replaced: see [AmbiguousArg].
 func (v *Verifier) Result(q *Question) error {
 	_, err := v.result(q)
 	return err
@@ -109,6 +110,7 @@ func (v *Verifier) result(q *Question) (*record.Statement, error) {
 	}
 	sealed := Sealed(statement.Result)
 	sealed.Proof, sealed.Receipt, sealed.Quotes = q.Proof, q.Receipt, statement.Quotes
+	q.withholdAmbiguous(&sealed)
 	if q.Quotes == nil {
 		q.Quotes = sealed.Quotes
 	}
@@ -164,6 +166,9 @@ func (v *Verifier) Receipt(r *Receipt) error {
 	}
 	if statement.Receipt == nil || statement.Receipt.String() != r.Request {
 		return fmt.Errorf("%w: the proof is not of this receipt", ErrBadProof)
+	}
+	if isAmbiguous(r.Subject, []byte(r.Body)) && r.Kind == record.Ask.String() {
+		return ErrAmbiguous
 	}
 	described := record.Request{App: r.App, Key: r.Key, Subject: r.Subject, Body: []byte(r.Body), Metadata: []byte(r.Metadata), Links: r.Links}
 	described.Kind = map[string]record.Kind{"ask": record.Ask, "appeal": record.Appeal}[r.Kind]

@@ -54,7 +54,7 @@ var mayKnow = map[string]string{
 	"sums":             "record client",
 	"store":            "sums sha record seal config durable",
 	"book":             "record contract client web/notation web/selector",
-	"client":           "record seal",
+	"client":           "record seal strictjson",
 	"cli/explain":      "client",
 	"api/explorer":     "",
 	"api/reference":    "",

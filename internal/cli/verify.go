@@ -126,8 +126,17 @@ func verifyEvent(verifier *client.Verifier, file []byte) (proved, error) {
 	return proved{Result: &event.Question}, verifier.Event(event)
 }
 
-// verify checks a file as the one kind of reply that its members say it is.
+// verify vouches for one reply, unless its question has two meanings.
 func verify(verifier *client.Verifier, file []byte) (proved, error) {
+	p, err := verifyReply(verifier, file)
+	if q := cmp.Or(p.Result, p.Open); err == nil && q != nil && q.IsAmbiguous() {
+		return p, client.ErrAmbiguous
+	}
+	return p, err
+}
+
+// verifyReply checks a file as the one kind of reply that its members say it is.
+func verifyReply(verifier *client.Verifier, file []byte) (proved, error) {
 	var members map[string]json.RawMessage
 	_ = json.Unmarshal(file, &members) // If it is no object, readPlainly says so.
 	switch {

@@ -93,6 +93,8 @@ func Verify(verifier *client.Verifier, file []byte) (*Dossier, error) {
 	}
 	if err := verifier.Result(&claimed.Result); err != nil {
 		return nil, err
+	} else if claimed.Result.IsAmbiguous() {
+		return nil, client.ErrAmbiguous
 	}
 	sealed, err := claimed.remake(verifier)
 	if err != nil {

@@ -248,3 +248,11 @@ def test_a_write_is_signed_past_the_logs_date_only_if_that_is_sealed() -> None:
     with pytest.raises(RefusedError, match="404"):
         client(node, public_key=PUBLIC_KEY).appeal("00" * 32, "key")
     assert max(expiries) == date + 10_000
+
+
+def test_rows_are_not_taken_for_a_change_by_filter() -> None:
+    checked = {"changed": [], "proposed": [], "renewed": ["a"], "unchanged": 0, "refused": []}
+    hall = client(lambda request: httpx.Response(200, json=checked))
+    for call in (hall.check_change, hall.change_all):
+        with pytest.raises(ValueError, match="rows"):
+            call({"filter": {"template": "port"}, "rows": [{"id": "a", "params": {}}]})

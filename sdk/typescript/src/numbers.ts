@@ -10,6 +10,18 @@ export function parseSealed(bytes: Uint8Array | null): any {
   return text ? parse(text, true) : undefined;
 }
 
+/**
+ * Reads sealed args. Earlier rules let a one-off repeat a member, or have one in another case, so the validators
+ * may have read other terms than its args seem to give. They then have only the member `@ambiguous`, which is their text.
+ */
+export function parseArgs(contract: string, bytes: Uint8Array | null): any {
+  const args = parseSealed(bytes) ?? {};
+  if (!bytes || !contract.startsWith("@")) return args;
+  const [text, names] = [new TextDecoder().decode(bytes), Object.keys(args)];
+  const members = text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"/g, "").split(":").length - 1;
+  return members === names.length && names.every((name) => /^[a-z_]+$/.test(name)) ? args : { "@ambiguous": text };
+}
+
 /** Reads a node's reply. The API's own numbers keep the types that it documents. */
 export const parseReply = (text: string): any => parse(text, false);
 

@@ -154,7 +154,8 @@ export class Office {
   }
 
   async #checkPages(change: api.PolicyChange, signal: AbortSignal): Promise<api.ChangeCheck[]> {
-    if (change.contracts) throw new TypeError("the filter alone picks the policies, so leave out contracts");
+    if (change.contracts || change.rows)
+      throw new TypeError("the filter alone picks the policies, so leave out contracts and rows");
     const [author, body] = [this.#session.author, json(change)];
     const pages: api.ChangeCheck[] = [];
     const believe = (page: api.ChangeCheck) => ({ ...page, ...joined([page]) });

@@ -1,6 +1,6 @@
 // What sealed statements hold, and how an open question follows from them.
 import { hex } from "@scure/base";
-import { parseSealed } from "./numbers.js";
+import { parseArgs, parseSealed } from "./numbers.js";
 import type { Outcome, Reported, Undetermined } from "./types.js";
 
 export type Binding = [
@@ -94,7 +94,7 @@ export function entered(
   const pending = {
     ...Object.fromEntries(Object.entries(reported).filter(([name]) => [...progress, "open_proof"].includes(name))),
     ...Object.fromEntries(Object.entries(optional).filter(([, value]) => value)),
-    ...{ id: hex.encode(id), contract, owner, template, status: "pending", app, key, args: parseSealed(args) ?? {} },
+    ...{ id: hex.encode(id), contract, owner, template, status: "pending", app, key, args: parseArgs(contract, args) },
     ...{ request: hex.encode(request), asked_at: written(askedAt), award: Number(award), paid: 0, disputed },
   } as Reported;
   if (!answer?.length) return pending;

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { bls12_381 } from "@noble/curves/bls12-381.js";
@@ -6,6 +7,7 @@ import { base64, hex } from "@scure/base";
 import { decode, encode } from "cborg";
 import { Tallyhall } from "../src/client.js";
 import { GaveUpError, RefusedError } from "../src/errors.js";
+import { parseSealed } from "../src/numbers.js";
 import { digest, eightBytes, hash } from "../src/signing.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../../../docs/vectors.json", import.meta.url), "utf8"));
@@ -120,4 +122,53 @@ test("a fork that the nodes excuse stops no client", async (t) => {
 test("a read takes no lost result from one node", async () => {
   const hall = recovered({ status: "final", proof: sealed(7, result()) }, () => Response.json({}, { status: 404 }));
   for (let i = 0; i < 60; i++) await assert.rejects(hall.get(final.id), RefusedError);
+});
+
+/** Spells a value as scripts/json-cases does. */
+function meaning(value: any): string {
+  if (value === null || typeof value === "boolean") return String(value);
+  if (typeof value === "string") return /\p{Surrogate}/u.test(value) ? "?" : "s" + Buffer.from(value).toString("hex");
+  if (Array.isArray(value)) return `[${value.map(meaning).join()}]`;
+  if (typeof value === "object") {
+    const members = Object.entries(value).map(([name, item]) => `${meaning(name)}:${meaning(item)}`);
+    return `{${members.sort().join()}}`;
+  }
+  const bits = Buffer.alloc(8);
+  bits.writeDoubleBE(Number(value) + 0);
+  return "n" + bits.toString("hex");
+}
+
+test("the parser agrees with the strict reader, and gets past the rest", () => {
+  const args = ["run", "./scripts/json-cases", process.env.TALLYHALL_SEED ?? "", process.env.JSON_CASES ?? "3000"];
+  const options = { cwd: new URL("../../../..", import.meta.url), encoding: "utf8", maxBuffer: Infinity } as const;
+  const lines = execFileSync("go", args, options).trim().split("\n");
+  for (const [document, means] of lines.map((line) => line.split(" "))) {
+    const value = parseSealed(hex.decode(document!));
+    if (means !== "refused") assert.equal(meaning(value), means, document);
+  }
+  assert.ok(lines.filter((line) => !line.endsWith("refused")).length > 500);
+});
+
+test("a one-off with two meanings shows neither", async () => {
+  for (const name of ["choices", "sources", "Sources", "\\u017fources", "s\\u006furces"]) {
+    const [statement, args] = [result(), `{"sources":["http://a.example/\\":"],"${name}" :["http://b.example/"]}`];
+    statement.get(2)[2] = "@" + final.id;
+    statement.get(2)[11][2] = new TextEncoder().encode(args);
+    const shown = (await client(sealed(1, statement)).wait(final.id, "final")).args;
+    assert.deepEqual(shown, name === "choices" ? JSON.parse(args) : { "@ambiguous": args });
+  }
+});
+
+test("rows are not taken for a change by filter", async () => {
+  const checked = { changed: [], proposed: [], renewed: ["a"], unchanged: 0, refused: [] };
+  const hall = new Tallyhall({
+    nodes: ["http://127.0.0.1/0"],
+    network: vectors.network,
+    publicKey: publicKey.toHex(),
+    token: vectors.tokens[0].token,
+    fetch: async () => Response.json(checked),
+  });
+  const change = { filter: { template: "port" }, rows: [{ id: "a", params: {} }] };
+  await assert.rejects(hall.checkChange(change), /rows/);
+  await assert.rejects(hall.changeAll(change), /rows/);
 });

@@ -33,6 +33,7 @@ export async function check(id, q, record) {
   } catch (error) {
     return { trouble: error.message };
   }
+  if (sealed.args["@ambiguous"]) return { trouble: "the question repeats a member, or has one in another case, so it may not be what the validators were asked" };
   const wrong = [
     ...sealed.id === id.toLowerCase() ? [] : ["id"],
     ...shown.filter(name => json(q[name]) !== json(sealed[name])),

@@ -6,6 +6,7 @@ from typing import Any, cast
 
 from . import openapi as api
 from .models import Ended
+from .parsing import sealed_args
 
 PROGRESS = ("rounds", "tokens", "parked", "waits_behind")  # These change too fast to be sealed, or for nodes to agree on them.
 DEADLINE = "appealable_until"
@@ -18,7 +19,7 @@ def entered(entry: list[Any], reading: list[int], reported: api.Question) -> api
     app, key, args, metadata, links, text = asked
     question: dict[str, Any] = {name: value for name, value in reported.items() if name in (*PROGRESS, "open_proof")}
     question |= {"id": id.hex(), "contract": contract, "owner": owner, "template": bound[0], "status": "pending"}
-    question |= {"app": app, "key": key, "args": json.loads((args or b"").strip() or "{}"), "request": request.hex()}
+    question |= {"app": app, "key": key, "args": sealed_args(contract, args), "request": request.hex()}
     question |= {"asked_at": _written(asked_at), "award": award, "paid": 0, "disputed": disputed}
     optional = {"links": links, "statement_hash": (text or b"").hex(), "position": position, "note": note}
     optional |= {"appeals_heard": heard, "overturns": overturns}

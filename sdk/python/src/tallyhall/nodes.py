@@ -22,6 +22,7 @@ from .bounds import SMALL, bound_of, read_within
 from .errors import BadProofError, ForkError, GaveUpError, RefusedError
 from .exchange import exchange
 from .openapi import Problem
+from .parsing import parse
 
 T = TypeVar("T")
 log = logging.getLogger("tallyhall")
@@ -342,7 +343,7 @@ class Nodes:
             except RefusedError as refusal:
                 refusal.proved = bool(call.proves and call.proves(refusal.problem))
                 raise
-            return call.believe(json.loads(read_within(response, bound_of(call.method, call.path), deadline) or "{}"), node)
+            return call.believe(parse(read_within(response, bound_of(call.method, call.path), deadline) or "{}"), node)
 
 
 def check_status(response: httpx.Response, deadline: float) -> None:

@@ -167,8 +167,8 @@ class Policies:
         return found
 
     def _check_pages(self, change: api.PolicyChange) -> list[api.ChangeCheck]:
-        if "contracts" in change:
-            raise ValueError("the filter alone picks the policies, so leave out contracts")
+        if "contracts" in change or "rows" in change:
+            raise ValueError("the filter alone picks the policies, so leave out contracts and rows")
         pages: list[api.ChangeCheck] = [self._dry_run("/v1/changes/checks", compact(change))]
         while cursor := pages[-1].get("next"):
             pages.append(self._dry_run(f"/v1/changes/checks?cursor={part(cursor)}", compact(change)))

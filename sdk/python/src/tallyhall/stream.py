@@ -14,6 +14,7 @@ from .errors import BadProofError, ForkError, RefusedError
 from .exchange import exchange
 from .models import Event, Open
 from .nodes import Call, Rests, Witnesses, backoff, check_status
+from .parsing import parse
 from .scope import in_scope
 from .session import Session, query
 from .standing import Standing
@@ -137,7 +138,7 @@ def follow(
                     if scans and EVENT_ID.fullmatch(message.id):
                         cursor.scanned[node] = message.id
                     continue
-                event = session.verifier.event(message.json())
+                event = session.verifier.event(parse(message.data))
                 if not isinstance(event.question, Open):
                     if not in_scope(session, filters, vars(event.question)):
                         raise BadProofError(f"result {event.id} is not among those that were asked for")
