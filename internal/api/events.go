@@ -94,6 +94,10 @@ func (s *server) beginEvents(ctx context.Context, filter *EventFilter) (who *rea
 	}
 	filter.Owner = who.focus(filter.Owner, filter.Contract)
 	after, err = s.eventPlace("query.after", filter.After)
+	if err == nil {
+		err = heedLostRights(ctx)
+	}
+	visitOf(ctx).follows = true
 	return who, after, err
 }
 

@@ -23,6 +23,9 @@ func (s *server) history(ctx context.Context, in *historyInput) (*client.Page, e
 	if err != nil {
 		return nil, err
 	}
+	if err := heedLostRights(ctx); err != nil {
+		return nil, err
+	}
 	done, err := s.costly(ctx)
 	if err != nil {
 		return nil, err

@@ -42,6 +42,9 @@ func (s *server) overview(ctx context.Context, _ *struct{}) (*client.Overview, e
 		return nil, err
 	}
 	o := *whole
+	if len(o.Latest) > 0 && heedLostRights(ctx) != nil { // The counts are nobody's secret.
+		o.Latest = []client.Glance{}
+	}
 	for _, list := range []*[]client.Glance{&o.Oldest, &o.Disputes, &o.Latest} {
 		*list = slices.DeleteFunc(slices.Clone(*list), func(g client.Glance) bool { return !who.sees(&g.Question) })
 	}

@@ -194,7 +194,21 @@ func (r *reader) permitQuestion(ctx context.Context, q *client.Question, withTer
 	} else if q.IsOneOff() {
 		return r.permitOneOff(q)
 	}
+	if err := r.permit(ctx, q.Contract); err != nil || !q.Status.Ended() || r.owns(q.Owner, q.App) { // An open one is shown only after a sync.
+		return err
+	} else if err := heedLostRights(ctx); err != nil {
+		return err
+	}
 	return r.permit(ctx, q.Contract)
+}
+
+// heedLostRights comes before the hall is asked who may see a sealed result. That needs no sync, but a policy may
+// have become private, or have lost its adjuster, while this node was behind or cut off.
+func heedLostRights(ctx context.Context) error {
+	if v := visitOf(ctx); !v.synced.Load() {
+		return v.heedRevocations()
+	}
+	return nil
 }
 
 // readContract lends the hall as it is now, with a contract that the request's maker may see in it.

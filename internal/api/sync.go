@@ -86,7 +86,7 @@ func hearOfRevocations(ctx context.Context, backend Backend, before time.Time) e
 		before = time.Now().Add(-maxStale)
 	}
 	if backend.SyncAsOf(ctx, before) != nil {
-		return errors.New("it is behind or cut off, and may have missed the revocation of a key")
+		return errors.New("it is behind or cut off, and may have missed the revocation of a key, or of a right to read")
 	}
 	return nil
 }

@@ -31,6 +31,7 @@ type visit struct {
 	body     []byte             // only of a call, whose signature covers it
 	caller   identity           // once that is proved
 	reading  bool               // the reply is for the caller's key alone
+	follows  bool               // it reads events, so even a stranger's right to those may end meanwhile
 	unsealed atomic.Bool        // see showsUnsealed
 	synced   atomic.Bool        // the node is known to have been level with the log as the request came
 	due      time.Time          // of the reply, if the reader has set a timeout
@@ -119,7 +120,7 @@ func (v *visit) WriteHeader(status int) {
 // Write checks the key after the reply was read from the node's state. If it may
 // read now, nothing in the reply was written after it lost that right.
 func (v *visit) Write(reply []byte) (int, error) {
-	isPrivate := v.reading && v.status < http.StatusBadRequest
+	isPrivate := (v.reading || v.follows) && v.status < http.StatusBadRequest
 	if isPrivate && !v.withheld && (v.begun || !v.synced.Load()) {
 		if err := v.heedRevocations(); err != nil {
 			return 0, v.withhold(asProblem(err))

@@ -54,7 +54,7 @@ operators DIR/NAME.card, and then see: tallyhall found join, or tallyhall change
 	flags.StringVar(&addr, "addr", "", "where its peers will reach it")
 	flags.StringVar(&member.Family, "family", "", "the family of its model")
 	flags.StringVar(&member.Operator, "operator", "", "who runs it (default NAME)")
-	flags.StringVar(&settings.API, "api", "127.0.0.1:7400", "where it will serve the API")
+	flags.StringVar(&settings.API, "api", home.DefaultAPI, "where it will serve the API")
 	flags.StringVar(&settings.Metrics, "metrics", "", "where it will serve metrics to Prometheus, such as 127.0.0.1:7401")
 	flags.StringVar(&settings.Model.BaseURL, "model-url", "", "the base URL of its model's provider")
 	flags.StringVar(&settings.Model.Name, "model", "", "its model's name")

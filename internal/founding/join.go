@@ -25,10 +25,11 @@ func (o *operator) finish() (*home.Home, error) {
 	case joined:
 		return o.home, nil
 	}
-	var settings home.Settings
-	if err := home.ReadPrivate(filepath.Join(o.home.Dir, home.SettingsFile), &settings); err != nil {
+	own, err := home.LoadSettings(o.home.Dir)
+	if err != nil {
 		return nil, err
 	}
+	settings := own.Settings
 	if settings.Self = o.number; o.Change != nil {
 		return o.join(settings)
 	}

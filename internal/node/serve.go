@@ -23,7 +23,7 @@ const operatorConnections = 64
 func (n *node) serveAPI(ctx context.Context) error {
 	h := n.home
 	handler := api.New(api.Config{
-		Network: h.Network, PublicKey: h.Genesis.Seal.Key, Self: h.Settings.Self,
+		Network: h.Network, PublicKey: h.Genesis.Seal.Key, Self: h.Settings.Self, BehindTLSProxy: h.Settings.BehindTLSProxy,
 		SiteRate: n.pages.Rate, DefaultRate: web.DefaultRate, DefaultMaxRate: web.DefaultMaxRate,
 		Keeper: n.keeper, AccessLog: slog.New(slog.NewJSONHandler(n.accessLog, nil)), Webhooks: n.webhooks, Forked: n.compare, Trouble: n.trouble, Unreachable: n.unreachable,
 		Release: Release(), Peers: n.peers, Transcript: n.transcripts.Find,

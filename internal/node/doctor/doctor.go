@@ -61,6 +61,9 @@ func Examine(ctx context.Context, h *home.Home, page string) []Finding {
 		{"clock", func() Finding { return checkClock(ctx, h.Settings.Web, page) }},
 		{"disk", func() Finding { return checkDisk(h) }},
 	}...)
+	if servesInTheClear(h.Settings) {
+		checks = append(checks, check{"api", func() Finding { return inTheClear(h.Settings) }})
+	}
 	if h.Settings.Archive != nil {
 		checks = append(checks, check{"archive", func() Finding { return checkArchive(ctx, h) }})
 	}

@@ -158,7 +158,7 @@ func Load(dir string) (*Home, error) {
 		return nil, err
 	}
 	err := errors.Join(
-		ReadPrivate(filepath.Join(dir, SettingsFile), &h.Settings),
+		h.readSettings(),
 		ReadSecret(dir, KeysFile, &h.Keys),
 		h.loadAdmission(),
 	)
@@ -187,7 +187,7 @@ func (h *Home) LoadGenesis() error {
 // LoadSettings reads only the operator's settings, which are there before any network is.
 func LoadSettings(dir string) (*Home, error) {
 	h := &Home{Dir: dir}
-	if err := ReadPrivate(filepath.Join(dir, SettingsFile), &h.Settings); err != nil {
+	if err := h.readSettings(); err != nil {
 		return nil, fmt.Errorf("%s is not a validator's directory: %w", dir, err)
 	}
 	return h, nil

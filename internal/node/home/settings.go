@@ -1,9 +1,11 @@
 package home
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
+	"path/filepath"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/api/webhook"
@@ -23,6 +25,9 @@ type Settings struct {
 	// front does it. Not measured; the nearest entry is journal/bugs/D2-http2-memory.md.
 	TLSCert string `json:"tls_cert,omitempty"` // PEM files; with them the API is HTTPS
 	TLSKey  string `json:"tls_key,omitempty"`
+	// BehindTLSProxy lets tokens in over plain HTTP at any address, and not only at loopback. It is off since a token is a private key.
+	// Turn it on if clients reach the API only through a proxy that speaks HTTPS. It costs nothing; see journal/bugs/K36-tokens-in-the-clear.md.
+	BehindTLSProxy bool `json:"behind_tls_proxy,omitempty"`
 	// Metrics feeds the alerts, so turn it on in production. Pprof shows where time and memory go, so turn it on to trace a slow node.
 	// Both are off since they ask for no key. Not measured; the nearest entry is journal/node-cpu.md.
 	Metrics string `json:"metrics,omitempty"` // host:port for Prometheus; keep it private
@@ -114,6 +119,17 @@ func (s *Settings) Logger(w io.Writer) *slog.Logger {
 		handler = slog.NewJSONHandler(w, options)
 	}
 	return slog.New(handler).With("validator", s.Self)
+}
+
+// DefaultAPI is loopback, since the API has no TLS until it is given a certificate.
+const DefaultAPI = "127.0.0.1:7400"
+
+// readSettings fills in the defaults that a zero would not stand for. To [net.Listen], no address means every interface.
+func (h *Home) readSettings() error {
+	h.Settings = Settings{Slots: DefaultSlots}
+	err := ReadPrivate(filepath.Join(h.Dir, SettingsFile), &h.Settings)
+	h.Settings.API = cmp.Or(h.Settings.API, DefaultAPI)
+	return err
 }
 
 // DefaultSlots is only a ceiling, since a validator learns how many calls its provider can take.
