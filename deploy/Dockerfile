@@ -1,6 +1,7 @@
 # One validator; see docs/OPERATING.md. From the repository's root:
 #   docker build -f deploy/Dockerfile -t tallyhall .
 # In settings.json, set listen and api to addresses such as 0.0.0.0:7300 and 0.0.0.0:7400.
+# Set tls_cert and tls_key too, or behind_tls_proxy if a proxy provides HTTPS. Otherwise the node refuses bearer tokens.
 # Also see "The note in memory" in docs/reference/node-settings.md, or each restart counts as a reboot.
 # UNTESTED: this image has never been built.
 

@@ -155,6 +155,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [claims-desk](claims-desk.md) | The sentence of why comes from trying the award, and not from reading it. The browser checks proofs with the SDK's own verifier. |
 | [python-sdk](python-sdk.md) | A blocking client with a thread for each attempt. What is proved is an object, and what is not is a dictionary. |
 | [explorer](explorer.md) | Plain modules on the public API. An export is verified by making it again. |
+| [one meaning](one-meaning.md) | Every signed body passes one strict reader, for about 0.3 µs a claim. An old one-off with two meanings shows neither. |
 
 ## Speed
 

@@ -386,6 +386,16 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [D78](D78-python-stays-at-a-dripping-node.md): one lying node could hold a Python stream for ever, and fill its memory
 - [D79](D79-a-slow-call-spoiled-its-connection.md): one slow change of a webhook spoiled its connection for good
 - [D80](D80-a-liar-chose-the-moment.md): one lying node could choose when a cover ended
+- [WIRE12](WIRE12-a-consent-rewrites-a-policy.md): a holder's consent rewrote its own policy
+- [WIRE11](WIRE11-a-one-off-with-two-meanings.md): a one-off was proved for sources that nobody read
+- [WIRE1](WIRE1-one-claim-stops-python.md): one claim stopped the Python SDK's stream and lists for good
+- [WIRE13](WIRE13-a-blind-key-adds-a-reader.md): a token that could not read opened private claims to another application
+- [WIRE2](WIRE2-lists-in-metadata-stop-go.md): lists in claims' metadata stopped the Go SDK's stream and lists
+- [WIRE5](WIRE5-change-all-drops-rows.md): `change_all` and `changeAll` took rows, renewed nothing and succeeded
+- [WIRE9](WIRE9-a-key-becomes-a-formula.md): a claimant's key became a formula in the payer's CSV export
+- [CLUE7](CLUE7-a-cut-off-node-serves-a-private-claim.md): a node that was cut off served a policy that had become private
+- [DAILY2](DAILY2-api-on-every-interface.md): with no `api` in its settings, a node served plain HTTP on every interface
+- [K36](K36-tokens-in-the-clear.md): a node took bearer tokens over plain HTTP at any address
 
 ## Found from outside
 
