@@ -85,3 +85,11 @@ The changed line leaves out the claims that have `AwaitsEdition`. The books set 
 
 **The outside check needed no change.** After a move, its trials expect sums, and none expects a note or an outcome that the new rule changes. So it does not test the new rule either. Only the hall's tests do.
 One run of the outside check on the cure broke no promise. It had four validators, the seed 4417, 70 seconds of light load and no faults.
+
+## The strict reader
+
+Nobody else has checked these yet.
+
+- `TestStalledReadersCannotFillANodesMemory` and `TestStalledStrangersShareOneBoundOfBytes` made their args large by repeating a member 571 times, which is now [refused](one-meaning.md). They use a text instead, and have 8,003 bytes where they had 7,995. Their limits are unchanged.
+- `TestEveryRouteServesItsOwnCallersAndNoOthers` let a key with only `manage` choose keepers. It now expects that to take `read` too ([WIRE13](bugs/WIRE13-a-blind-key-adds-a-reader.md)).
+- `TestNothingGoesUnread` read `slots` into a field named `Slots`. The field now has that tag.

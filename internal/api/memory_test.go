@@ -56,14 +56,25 @@ func (n *network) listen(secure bool) string {
 	return listener.Addr().String()
 }
 
+// fatArgs have 8,003 bytes, which is nearly all that a claim may.
+var fatArgs = `{"note":"` + strings.Repeat(`\u0061`, 1332) + `"}`
+
+// roomyContract makes a public policy that takes those.
+func (n *network) roomyContract(id string) {
+	roomy := strings.NewReplacer("name: port_closure", "name: roomy", "\nargs:", "\nargs:\n  note: {type: text, max: 2000, default: none}").Replace(string(template))
+	_, err := n.client().Publish(n.t.Context(), []byte(roomy))
+	check(n.t, err)
+	check(n.t, n.client().Create(n.t.Context(), "roomy", client.Policy{ID: id, Params: []byte(kessa), Cover: always, Public: true}))
+}
+
 func TestStalledReadersCannotFillANodesMemory(t *testing.T) {
 	for name, fat := range map[string]bool{"ordinary claims": false, "claims as large as an application may make them": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t)
-			check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "open", Params: []byte(kessa), Cover: always, Public: true}))
+			n.roomyContract("open")
 			args, metadata := "{}", ""
 			if fat {
-				args, metadata = "{"+strings.Repeat(`"detail":null,`, 570)+`"detail":null}`, `{"a":"`+strings.Repeat("a", 1000)+`"}`
+				args, metadata = fatArgs, `{"a":"`+strings.Repeat("a", 1000)+`"}`
 			}
 			n.runUntil(n.fill("open", 5000, args, metadata), certificate.Final)
 			addr, before := n.listen(false), liveMB()
@@ -127,8 +138,8 @@ func TestStrangersCannotTakeEveryStream(t *testing.T) {
 // However long a list is, those who stop reading it hold no more than the strangers' share, and applications are still served.
 func TestStalledStrangersShareOneBoundOfBytes(t *testing.T) {
 	n := newNetwork(t)
-	check(t, n.client().Create(t.Context(), "port_closure", client.Policy{ID: "open", Params: []byte(kessa), Cover: always, Public: true}))
-	n.runUntil(n.fill("open", 300, "{"+strings.Repeat(`"detail":null,`, 570)+`"detail":null}`, ""), certificate.Final)
+	n.roomyContract("open")
+	n.runUntil(n.fill("open", 300, fatArgs, ""), certificate.Final)
 	addr := n.listen(false)
 	stall := func(header string) string {
 		conn, err := net.Dial("tcp", addr)

@@ -99,7 +99,7 @@ var rights = map[string]right{
 	"POST /v1/webhooks/{name}/replay":     {audience: applications, scopes: "read manage", body: `{"after":"0"}`},
 	"DELETE /v1/webhooks/{name}":          {audience: applications, scopes: "read manage"},
 	"POST /v1/account/cap":                {audience: applications, scopes: "manage", body: `{"daily":5}`},
-	"POST /v1/account/keepers":            {audience: applications, scopes: "manage", body: `{"keepers":[0,1]}`},
+	"POST /v1/account/keepers":            {audience: applications, scopes: "read manage", body: `{"keepers":[0,1]}`},
 	"POST /v1/keys":                       {audience: applications, scopes: "manage", body: fmt.Sprintf(`{"public_key":"%x","scopes":["manage"]}`, spareKey)},
 	"DELETE /v1/keys/{public_key}":        {audience: applications, scopes: "manage"},
 	"POST /v1/one-offs":                   {audience: applications, scopes: "ask manage", body: `{"question":"Closed?","sources":["http://a.example/"],"answer":"bool"}`},
