@@ -108,7 +108,7 @@ func read(file []byte) (*Epoch, []Signature, error) {
 	}
 	if len(file) > MaxDocument {
 		return nil, nil, fmt.Errorf("an epoch's document has at most %d bytes, not %d", MaxDocument, len(file))
-	} else if err := cmp.Or(strictjson.Unmarshal(file, &d), json.Unmarshal(d.Epoch, &common)); err != nil {
+	} else if err := cmp.Or(strictjson.UnmarshalKnown(file, &d), json.Unmarshal(d.Epoch, &common)); err != nil {
 		return nil, nil, fmt.Errorf("not an epoch's document: %w", err)
 	}
 	e := &Epoch{Digest: d.Digest()}

@@ -26,6 +26,14 @@ func Unmarshal(data []byte, v any) error {
 // UnmarshalPlain is [Unmarshal] without [Check], for a reply of the API. That keeps
 // some members as their senders wrote them, perhaps under rules that were less strict.
 func UnmarshalPlain(data []byte, v any) error {
+	if err := UnmarshalKnown(data, v); err != nil {
+		return err
+	}
+	return CheckNames(data, v)
+}
+
+// UnmarshalKnown refuses only a member that v has no field for. It is for an unsigned wrapper that is written afresh before it is kept.
+func UnmarshalKnown(data []byte, v any) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(v); err != nil {
@@ -34,5 +42,5 @@ func UnmarshalPlain(data []byte, v any) error {
 	if _, err := decoder.Token(); err != io.EOF {
 		return errors.New("something follows its end")
 	}
-	return CheckNames(data, v)
+	return nil
 }
