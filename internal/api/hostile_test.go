@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -8,6 +9,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/lab/virtual"
@@ -56,6 +58,8 @@ type slowHistory struct {
 }
 
 func (slowHistory) Health() api.Health { return api.Health{CaughtUp: true} }
+
+func (slowHistory) SyncAsOf(context.Context, time.Time) error { return nil }
 
 func (s slowHistory) History(after uint64, _ int, _ bool) ([]api.Ended, error) {
 	if after == 0 {
