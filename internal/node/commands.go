@@ -14,20 +14,21 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/control"
 	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
-	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/store/archive"
 )
 
 // serveCommands takes the commands of this validator's own operator.
 func (n *node) serveCommands(ctx context.Context) error {
 	defer n.backingUp.Lock() // for good, since the databases are about to be closed
 	return control.Serve(ctx, n.home, map[string]control.Handler{
-		control.Backup:    takingBackups(n.backUp),
-		control.HandIn:    control.JSON(n.handIn),
-		control.Vote:      control.JSON(n.voteForOrder),
-		control.Orders:    control.JSON(n.orders),
-		control.ListBills: control.JSON(n.bills),
-		control.Vouch:     control.JSON(func(_ context.Context, none struct{}) (struct{}, error) { return none, n.log.Vouch() }),
-		control.Rules:     control.JSON(func(context.Context, struct{}) (int, error) { return epoch.Version, nil }),
+		control.Backup:       takingBackups(n.backUp),
+		control.HandIn:       control.JSON(n.handIn),
+		control.Vote:         control.JSON(n.voteForOrder),
+		control.Orders:       control.JSON(n.orders),
+		control.ListBills:    control.JSON(n.bills),
+		control.Vouch:        control.JSON(func(_ context.Context, none struct{}) (struct{}, error) { return none, n.log.Vouch() }),
+		control.DroppedPacks: control.JSON(func(context.Context, struct{}) ([]*archive.Pack, error) { return n.store.DroppedPacks() }),
+		control.Rules:        control.JSON(func(context.Context, struct{}) (int, error) { return epoch.Version, nil }),
 	})
 }
 
@@ -65,7 +66,11 @@ func (n *node) backUp(ctx context.Context, earlier custody.Earlier, w io.Writer)
 	if earlier.Exists && !n.log.Voting() && !n.caughtUp() { // Its mark may be as old as its data.
 		return custody.ErrMayBeBehind
 	}
-	had, _ := order.HadBlocks(n.home.MarkFile()) // before the copies, since the node votes on
+	mark, err := n.home.Mark() // before the copies, since the node votes on
+	if err != nil {
+		return err
+	}
+	had, _ := mark.HadBlocks()
 	staged := staging(n.home)
 	if err := errors.Join(os.RemoveAll(staged.Dir), custody.CheckRoomToStage(n.home)); err != nil {
 		return err
@@ -74,7 +79,7 @@ func (n *node) backUp(ctx context.Context, earlier custody.Earlier, w io.Writer)
 	if err := n.copyTo(staged); err != nil {
 		return err
 	}
-	err := custody.BackUp(ctx, n.home, staged, had, earlier.Held, w)
+	err = custody.BackUp(ctx, n.home, staged, had, earlier.Held, w)
 	if _, damaged := errors.AsType[*durable.Damage](err); damaged {
 		replace(n.suspicions, err)
 	}
