@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -22,6 +23,8 @@ import (
 type Contents struct {
 	HasData bool
 	End     order.End // of its log, or zero if it does not say
+	// HasOtherSecrets means that it has a file of keys or shares which the directory has not, byte for byte.
+	HasOtherSecrets bool
 }
 
 // ErrNotOurs is why a backup that can be read is not replaced.
@@ -30,28 +33,36 @@ var ErrNotOurs = errors.New("it is the backup of other keys, or of another netwo
 // papers are the files that say whose a directory or a backup is. They come before any data, in the backups of every release.
 type papers map[string][]byte
 
-var paperNames = []string{genesisFile, admissionFile, SettingsFile, FounderFile, vaultFile}
+var paperNames = []string{genesisFile, admissionFile, SettingsFile, FounderFile, KeysFile, vaultFile}
+
+func isSecret(name string) bool {
+	return name == KeysFile || name == FounderFile || name == vaultFile || path.Dir(name) == sharesDir
+}
 
 // Recognise fails unless a backup is shown to be this validator's own.
 func (h *Home) Recognise(backup io.Reader) (c Contents, _ error) {
-	theirs, ours, reachedData := papers{}, papers{}, errors.New("the data begins")
+	theirs, reachedData := papers{}, errors.New("the data begins")
 	err := eachFile(backup, func(header *tar.Header, content io.Reader) (err error) {
 		if strings.HasPrefix(header.Name, dataDir+"/") {
 			c.HasData = true
 			_, _ = fmt.Sscanf(header.PAXRecords[commentRecord], commentFormat, &c.End.Height, &c.End.Recovered) // An earlier release's has none.
 			return reachedData
-		} else if slices.Contains(paperNames, header.Name) {
-			theirs[header.Name], err = io.ReadAll(content)
+		} else if !slices.Contains(paperNames, header.Name) && !isSecret(header.Name) {
+			return nil
+		}
+		theirs[header.Name], err = io.ReadAll(content)
+		if isSecret(header.Name) {
+			own, unread := os.ReadFile(filepath.Join(h.Dir, header.Name))
+			c.HasOtherSecrets = c.HasOtherSecrets || unread != nil || !bytes.Equal(own, theirs[header.Name])
 		}
 		return err
 	})
 	if err != nil && err != reachedData {
 		return c, fmt.Errorf("it cannot be read as a backup: %v", err)
 	}
-	for _, name := range paperNames {
-		if ours[name], err = os.ReadFile(filepath.Join(h.Dir, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return c, err
-		}
+	ours, err := h.readPapers()
+	if err != nil {
+		return c, err
 	}
 	isOurs, err := theirs.areOf(ours)
 	if err != nil {
@@ -60,6 +71,18 @@ func (h *Home) Recognise(backup io.Reader) (c Contents, _ error) {
 		return c, ErrNotOurs
 	}
 	return c, nil
+}
+
+func (h *Home) readPapers() (papers, error) {
+	found := papers{}
+	for _, name := range paperNames {
+		file, err := os.ReadFile(filepath.Join(h.Dir, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		found[name] = file
+	}
+	return found, nil
 }
 
 // areOf compares two validators. In a network, a validator is its number in the epoch that let it in. Before that, it is its card.
