@@ -80,7 +80,7 @@ func (c *Case) subjectUnder(template *[32]byte) (MarkedSubject, error) {
 	text = appendTexts(appendCounted(text, b.Prompt), b.Links)
 	if a := b.Articles; a != nil {
 		text = appendTexts(appendTexts(appendTexts(text, a.Words), a.prefer), a.patterns)
-		text = appendTime(appendTime(text, a.From), a.Until)
+		text = appendTime(appendTime(text, a.declared[0]), a.declared[1]) // The prompt names any period that widens them.
 	}
 	text = c.args.appendSome(s.terms.params.appendSome(text, t.seatUses.params), t.seatUses.args)
 	if t.seatReadsToday {

@@ -32,6 +32,8 @@ type Articles struct {
 	Words       []string  // an entry must have each; "shut|closed" is either
 	From, Until time.Time // Until is not included, and is zero if there is no end
 
+	declared [2]time.Time // the dates as its template gives them: see [Articles.holdPeriod]
+
 	prefer   []string // entries with one of these words are fetched first
 	patterns []string // each a path, or a whole address
 	hosts    []string // on which a bare path applies
@@ -79,10 +81,30 @@ func (r *articleRules) fill(s *scope, sources []string) (a *Articles, err error)
 			return nil, err
 		}
 	}
+	a.declared = [...]time.Time{a.From, a.Until}
 	for _, address := range sources {
 		a.hosts = append(a.hosts, bareHost(parseAddress(address).Host))
 	}
 	return a, nil
+}
+
+// holdPeriod widens the dates to all of the period that is asked about, since silence is taken for all of it.
+// The two often name the same days, but those of articles are in UTC.
+func (a *Articles) holdPeriod(p AskedPeriod) {
+	if a == nil || p.IsZero() {
+		return
+	}
+	if p.From.Before(a.From) {
+		a.From = p.From.UTC()
+	}
+	if !a.Until.IsZero() && !p.Until.Before(a.Until) {
+		a.Until = p.Until.Add(time.Second).UTC()
+	}
+}
+
+// Widened reports whether a question's period has made the dates wider than its template gives them.
+func (a *Articles) Widened() bool {
+	return a != nil && (a.From.Before(a.declared[0]) || a.Until.After(a.declared[1]))
 }
 
 func (r *articleRules) untilIn(s *scope) (time.Time, error) {
@@ -190,6 +212,11 @@ func (a *Articles) Early(t time.Time) bool {
 // Late reports whether a date is after the last that counts.
 func (a *Articles) Late(t time.Time) bool { return !t.IsZero() && !a.Early(t) && !a.Dated(t) }
 
+// Rewritten reports whether an article from before the dates has been changed since they began, as a preview or a running story is.
+func (a *Articles) Rewritten(published, changed time.Time) bool {
+	return a.Early(published) && !a.Early(changed)
+}
+
 func isBare(t time.Time) bool { return t.Equal(t.Truncate(day)) }
 
 // Mentions reports whether a text has all of the words.
@@ -207,7 +234,34 @@ func (a *Articles) hasWords(normal string) bool {
 }
 
 // searchable returns a text as [Articles.mentions] takes it.
-func searchable(text string) string { return " " + normalise(unaccented(text)) }
+func searchable(text string) string { return " " + asWords(text) }
+
+// asWords normalises a text, and parts Latin letters and digits from any other script or symbol beside them. Japanese sets no space before a name.
+func asWords(text string) string {
+	text = normalise(unaccented(text))
+	var parted strings.Builder
+	written, last := 0, ' '
+	for i, r := range text {
+		if r != ' ' && last != ' ' && isInLatinWord(r) != isInLatinWord(last) {
+			parted.WriteString(text[written:i])
+			parted.WriteByte(' ')
+			written = i
+		}
+		last = r
+	}
+	if written == 0 {
+		return text
+	}
+	return parted.String() + text[written:]
+}
+
+// isInLatinWord takes a character of a normalised text, which has a stop or a dash only in a number.
+func isInLatinWord(r rune) bool {
+	if r < utf8.RuneSelf {
+		return isLetter(byte(r)) || isDigit(byte(r)) || r == '.' || r == '-'
+	}
+	return unicode.Is(unicode.Latin, r)
+}
 
 // These are how addresses spell the letters that are more than a plain one with an accent.
 var (
@@ -215,7 +269,7 @@ var (
 	umlauts   = strings.NewReplacer("ä", "ae", "ö", "oe", "ü", "ue", "ø", "oe", "å", "aa")
 )
 
-// unaccented drops accents, as most addresses do, and the invisible characters that say where a word may break.
+// unaccented drops accents, as most addresses do, and the invisible characters that say where a word may break. It makes wide and styled letters plain.
 func unaccented(text string) string {
 	if isASCII(text) {
 		return text
@@ -225,7 +279,7 @@ func unaccented(text string) string {
 			return -1
 		}
 		return unicode.ToLower(r)
-	}, norm.NFD.String(text))))
+	}, norm.NFKD.String(text))))
 }
 
 func isASCII(text string) bool {

@@ -162,6 +162,7 @@ func (c *Case) brief(b *Brief, s *scope) error {
 	if b.Period, err = t.asks.fill(s); err != nil {
 		return err
 	}
+	b.Articles.holdPeriod(b.Period)
 	if b.Prompt != "" && !b.Period.IsZero() {
 		b.Prompt += b.Period.inPrompt()
 	}

@@ -112,7 +112,7 @@ const correctionWords = "correction|corrected|clarif|retract|errat|for the recor
 func (a *Articles) notices(list *source.Page) (notices, later []source.Entry) {
 	for _, e := range list.Entries {
 		isLate, corrects := !e.Changed && a.Late(e.Date), a.mentions(searchable(e.Title), correctionWords)
-		if !isLate && !corrects || e.Date.IsZero() || a.Early(e.Date) {
+		if !isLate && !corrects || e.Date.IsZero() || a.Early(e.Latest()) {
 			continue
 		}
 		isSafe := a.Admits(e.URL) || a.isArticle(e) && source.Site(e.URL) == list.Site()
@@ -183,6 +183,11 @@ func (a *Articles) candidate(entries []source.Entry, list *source.Page, hasOwnNa
 
 // spanning gives a dated entry the dates of all that share its page.
 func spanning(e source.Entry, all []source.Entry) source.Entry {
+	for _, other := range all {
+		if other.Edited.After(e.Edited) {
+			e.Edited = other.Edited
+		}
+	}
 	all = slices.DeleteFunc(slices.Clone(all), isUndated)
 	if !isUndated(e) && slices.ContainsFunc(all, func(other source.Entry) bool { return !other.Date.Equal(e.Date) }) {
 		e.First, e.Date = slices.MaxFunc(all, newestFirst).Date, slices.MinFunc(all, newestFirst).Date
@@ -244,9 +249,9 @@ func (a *Articles) couldShowWords(name string) bool {
 // place returns an entry as it is to be taken, and whether that is outside the dates.
 func (a *Articles) place(e source.Entry) (_ source.Entry, isOutside bool) {
 	if e.Changed && !a.Dated(e.Date) && !a.Early(e.Date) {
-		e.Date = time.Time{} // It was edited after the dates. Only its page can say when it was published.
+		e.Date, e.Edited = time.Time{}, e.Date // It was edited after the dates. Only its page can say when it was published.
 	}
-	return e, !e.Date.IsZero() && !a.Dated(e.Date)
+	return e, !e.Date.IsZero() && !a.Dated(e.Date) && !a.Rewritten(e.Date, e.Latest())
 }
 
 func newestFirst(x, y source.Entry) int {
@@ -268,12 +273,15 @@ func (a *Articles) articlesOf(list *source.Page) []source.Entry {
 func (a *Articles) isOtherNews(e source.Entry) bool { return !a.mentionsAny(e, a.Words) }
 
 // reachWithoutArticles is that of a list with no article's address on it, which cannot make up for
-// another list. If it has a headline on the subject, the site may have changed the form of its addresses.
+// another list. Unless its titles rule out the subject, the site may have changed the form of its addresses.
 func (a *Articles) reachWithoutArticles(list *source.Page, reach Reach) Reach {
 	if reach == ReachesBack {
 		reach = NoReach
 	}
-	if slices.ContainsFunc(list.Entries, a.isHeadline) {
+	mayBeReport := func(e source.Entry) bool {
+		return a.isHeadline(e) || !list.SeemsSought() && !hasTitle(e, list) && (isUndated(e) || !a.Early(e.Date))
+	}
+	if slices.ContainsFunc(list.Entries, mayBeReport) {
 		return max(reach, RolledOver)
 	}
 	return reach

@@ -11,8 +11,15 @@ import (
 func (a *Articles) reach(list *source.Page) (_ Reach, since time.Time) {
 	dated := slices.DeleteFunc(slices.Clone(list.Entries), isUndated)
 	run, rolls := dated, a.rolls(list)
-	if rolls && len(dated) > 0 {
-		run = a.unbrokenRun(dated)
+	if (list.News || !rolls) && slices.ContainsFunc(dated, a.isArticle) { // A sitemap keeps its other pages, whatever articles it drops.
+		run = slices.DeleteFunc(slices.Clone(dated), func(e source.Entry) bool { return !a.isArticle(e) })
+	}
+	switch {
+	case len(run) == 0:
+	case list.News:
+		run = a.unorderedRun(slices.SortedFunc(slices.Values(byLastChange(run)), byAge))
+	case rolls:
+		run = a.unbrokenRun(run)
 	}
 	slices.SortFunc(run, newestFirst)
 	run = a.withoutStanding(run)
@@ -36,16 +43,24 @@ func (a *Articles) reach(list *source.Page) (_ Reach, since time.Time) {
 // unbrokenRun returns the entries of a list that rolls, between which it has dropped none. An old entry shows that only if
 // the list goes by date. Otherwise it may be pinned, ranked or edited, and the run ends at the first day with no entry.
 func (a *Articles) unbrokenRun(dated []source.Entry) []source.Entry {
-	byAge := func(x, y source.Entry) int { return y.Date.Compare(x.Date) }
-	isRecent := func(e source.Entry) bool { return !a.Early(e.Date) }
+	if changes := byLastChange(dated); slices.IsSortedFunc(changes, byAge) {
+		return changes // It may drop first what was changed longest ago.
+	}
 	newest := slices.Index(dated, slices.MinFunc(dated, byAge))
-	arePinned := 2*newest < len(dated) || !slices.ContainsFunc(dated[:newest], isRecent)
-	switch foot := dated[max(len(dated)-source.FullList, 0):]; {
+	arePinned := 2*newest < len(dated) || !slices.ContainsFunc(dated[:newest], a.isRecent)
+	switch {
 	case slices.IsSortedFunc(dated, func(x, y source.Entry) int { return byAge(y, x) }):
 		return dated
 	case arePinned && slices.IsSortedFunc(dated[newest:], byAge):
 		return dated[newest:]
-	case !slices.ContainsFunc(foot, isRecent): // It would have dropped so many old ones first.
+	}
+	return a.unorderedRun(dated)
+}
+
+// unorderedRun is [Articles.unbrokenRun] for a list whose order shows nothing.
+func (a *Articles) unorderedRun(dated []source.Entry) []source.Entry {
+	foot := dated[max(len(dated)-source.FullList, 0):]
+	if !slices.ContainsFunc(foot, a.isRecent) && len(foot) == source.FullList { // It would have dropped so many old ones first.
 		return foot
 	}
 	slices.SortFunc(dated, byAge)
@@ -54,6 +69,19 @@ func (a *Articles) unbrokenRun(dated []source.Entry) []source.Entry {
 		end++
 	}
 	return dated[:end]
+}
+
+func byAge(x, y source.Entry) int { return y.Date.Compare(x.Date) }
+
+func (a *Articles) isRecent(e source.Entry) bool { return !a.Early(e.Date) }
+
+// byLastChange returns some entries, each dated by the last time that its list states of it.
+func byLastChange(entries []source.Entry) []source.Entry {
+	entries = slices.Clone(entries)
+	for i, e := range entries {
+		entries[i].Date = e.Latest()
+	}
+	return entries
 }
 
 // withoutStanding ends a run at its oldest article, if the few entries beyond that may be such as "Get our app".

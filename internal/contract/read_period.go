@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/rules/ruling"
 	"github.com/tallyhall/tallyhall/internal/web/dfa"
+	"github.com/tallyhall/tallyhall/internal/web/notation"
 )
 
 // A page may date an event by its day, its week, its month or its year, or not at all. The model only names the period.
@@ -41,6 +42,7 @@ func (t *Template) ReadDates(zone, page string, changed time.Time, fields map[st
 	}
 	t.AsWritten(page, fields)
 	t.DateIn(zone, page, fields)
+	t.inEveryZone(page, fields)
 	for i := range t.rules {
 		f := t.rules[i].field
 		n, isKnown := t.provenOf(i, fields)
@@ -66,6 +68,25 @@ func (t *Template) ReadDates(zone, page string, changed time.Time, fields map[st
 		}
 	}
 	return dates
+}
+
+// inEveryZone replaces each time that has an hour and no offset by all that it may mean.
+func (t *Template) inEveryZone(page string, fields map[string]json.RawMessage) {
+	for _, f := range t.answer.fields {
+		raw := fields[f.name]
+		if f.kind != timeKind || !f.takesBounds || raw == nil {
+			continue
+		}
+		first, fixed, ok := forgiving.moment(f, raw)
+		if !ok || fixed || !notation.HasHour(bare(raw)) {
+			continue
+		}
+		last := first
+		if isMidnight(first) && stampsMidnight(page, first) { // It may be a plain day.
+			last = first.Add(day - time.Second)
+		}
+		fields[f.name] = f.boundsJSON(interval{low: float64(first.Add(-furthestEast).Unix()), high: float64(last.Add(-furthestWest).Unix())})
+	}
 }
 
 // isPast reports whether field i is a time or a date that had come when its page was written.

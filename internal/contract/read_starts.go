@@ -33,7 +33,7 @@ func startsOf(words ...string) (s starts) {
 }
 
 func asStart(word string) string {
-	word = normalise(unaccented(word))
+	word = asWords(word)
 	if word != "" && word[0] < utf8.RuneSelf {
 		return " " + word
 	}

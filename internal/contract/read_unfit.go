@@ -60,6 +60,8 @@ func (s *shape) needsOnlyRespelling(text string) bool {
 		return isInFull(f, s.unit)
 	case oneSum.MatchString(text): // CheckScale holds the next reply to its quote.
 		return s.zeros() > 0 && fitsCurrency(text+" million", s.unit)
+	case s.unit == "" && quantity.MatchString(text): // Its word may be a multiplier, or only say what was counted.
+		return s.isFigureInWords(text)
 	case oneLength.MatchString(text):
 		_, converts := timeMeasured(s.unit)
 		return converts

@@ -128,8 +128,8 @@ var secondsIn = map[string]float64{
 // zerosIn has the multipliers. They are applied to the digits, so that 27.2 billion is exact.
 var zerosIn = map[string]int{"k": 3, "thousand": 3, "million": 6, "bn": 9, "billion": 9, "trillion": 12}
 
-// Each of these might be a multiplier or a bound, so it is not ignored as a unit would be.
-var doubtful = []string{"m", "b", "mn", "dozen", "hundred", "plus", "odd", "upward", "minimum", "max", "maximum", "top"}
+// plainUnits are all that a field with no unit overlooks after a number. Any other word may be a multiplier or a bound, in some language.
+var plainUnits = []string{"percent", "dollar", "euro", "pound", "celsius", "fahrenheit"}
 
 var numberWords = strings.Fields("zero one two three four five six seven eight nine ten eleven twelve")
 
@@ -175,10 +175,7 @@ func looseNumber(text, unit string) (float64, bool) {
 	case from > 0 && to > 0:
 		return converted(digits, from, to)
 	}
-	if isDegrees(unit) && slices.Contains([]string{"s", "w", "south", "west"}, given) {
-		return 0, false // It stands for a sign, or else for a direction.
-	}
-	return f, wanted == "" && !slices.Contains(doubtful, given)
+	return f, wanted == "" && slices.Contains(plainUnits, given)
 }
 
 // converted works on the digits, so that 4.1 hours are just 246 minutes.

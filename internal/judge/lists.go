@@ -114,10 +114,11 @@ func (j *Judge) noteListed(t *task, e source.Entry) {
 }
 
 func spanOf(e source.Entry) source.Span {
+	span := source.Span{}.Changed(source.StampOf(e.Edited))
 	if e.Changed {
-		return source.Span{}.Changed(source.StampOf(e.Date))
+		return span.Changed(source.StampOf(e.Date))
 	}
-	return source.Span{}.Published(source.StampOf(e.First)).Published(source.StampOf(e.Date))
+	return span.Published(source.StampOf(e.First)).Published(source.StampOf(e.Date))
 }
 
 // omit gives a site a page that stands for some articles of a list.

@@ -40,8 +40,8 @@ func (d dialect) apply(fields map[string]any) {
 // unknownField tells a field that a server does not know from one whose value it dislikes.
 var unknownField = regexp.MustCompile(`(?i)extra.(forbidden|inputs|fields|parameters)|un(recognized|recognised|known|supported|expected)|not (supported|permitted|allowed)`)
 
-// after returns the dialect to try once a request in this one has been rejected with some words.
-func (d dialect) after(rejection string) dialect {
+// after returns the dialect to try once a request in this one has been rejected with some words, which may name a cause in the page or the reply.
+func (d dialect) after(rejection string, namesCause bool) dialect {
 	switch {
 	case d.needsOldLimit && strings.Contains(rejection, oldLimit):
 		d.needsOldLimit = false
@@ -49,6 +49,8 @@ func (d dialect) after(rejection string) dialect {
 		d.refusesCacheOptions = true
 	case strings.Contains(rejection, newLimit) && unknownField.MatchString(rejection):
 		d.refusesNewLimit = !d.refusesNewLimit // If it was not sent, the server is asking for it.
+	case !namesCause: // Whatever was added unasked must not lock the validator out.
+		d.needsOldLimit, d.refusesCacheOptions = false, d.chargesForCache
 	}
 	return d
 }

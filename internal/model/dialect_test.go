@@ -129,3 +129,46 @@ func TestAProviderThatRejectsEveryCallRests(t *testing.T) {
 		expectPongs(t, f, 10, requests)
 	}
 }
+
+func TestALearnedFieldIsDroppedThoughItsRejectionNamesNone(t *testing.T) {
+	for field, usage := range map[string]string{cacheOptions: `"prompt_tokens_details":{"cache_write_tokens":2000}`, oldLimit: `"completion_tokens":900`} {
+		f := newFake(t, "openai", fieldsOf(func(w http.ResponseWriter, fields map[string]any) {
+			if fields[field] != nil {
+				http.Error(w, "Invalid request", http.StatusBadRequest)
+				return
+			}
+			io.WriteString(w, `{"choices":[{"message":{"content":"pong"}}],"usage":{`+usage+`}}`)
+		}))
+		f.MaxTokens = 500
+		expectPongs(t, f, 5, 6)
+	}
+}
+
+func TestCachedTokensAreCountedOnce(t *testing.T) {
+	for _, usage := range []string{
+		`"prompt_tokens":2000,"prompt_tokens_details":{"cached_tokens":1500,"cache_write_tokens":1500}`,
+		`"prompt_tokens":3,"prompt_tokens_details":{"cached_tokens":997,"cache_write_tokens":1000}`,
+		`"prompt_tokens":3,"prompt_tokens_details":{"cached_tokens":1997},"cache_read_input_tokens":1997`,
+		`"prompt_tokens":3,"cache_creation_input_tokens":1997`,
+	} {
+		got, _ := openAI{}.decode([]byte(`{"choices":[{"message":{"content":"pong"}}],"usage":{` + usage + `,"completion_tokens":50,"total_tokens":2050}}`))
+		if got.Tokens != (Tokens{2000, 50}) {
+			t.Errorf("%s: got %+v", usage, got.Tokens)
+		}
+	}
+}
+
+func TestAnErrorInsideA200GoesByItsOwnStatus(t *testing.T) {
+	for body, want := range map[string]error{
+		`{"error":{"code":429,"message":"Too many"}}`:                                  ErrBusy,
+		`{"choices":[{"message":{"content":""},"error":{"code":"429"}}]}`:              ErrBusy,
+		`{"error":{"code":"rate_limit_exceeded"}}`:                                     ErrBusy,
+		`{"type":"error","error":{"type":"overloaded_error"}}`:                         ErrBusy,
+		`{"error":{"code":403,"message":"The input was flagged."}}`:                    ErrRefused,
+		`{"error":{"status":400,"message":"This is over the model's context length"}}`: errTooLarge,
+	} {
+		if _, err := serve(t, Config{}, sends(200, body)).Complete(t.Context(), Request{}); !errors.Is(err, want) {
+			t.Errorf("%s: got %v", body, err)
+		}
+	}
+}

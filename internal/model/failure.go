@@ -1,6 +1,8 @@
 package model
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -88,6 +90,30 @@ type statusError struct {
 }
 
 func (e *statusError) Error() string { return fmt.Sprintf("HTTP %d: %.200q", e.status, e.body) }
+
+// namedStatuses has the names that OpenAI and Anthropic give to the errors of a provider with no room.
+var namedStatuses = map[string]int{"rate_limit_exceeded": http.StatusTooManyRequests, "rate_limit_error": http.StatusTooManyRequests, "overloaded_error": statusOverloaded}
+
+// statusWithin returns the status that an error gives itself in a response of status 200, or else 200.
+func statusWithin(body []byte) int {
+	type failed struct {
+		Error struct{ Code, Status, Type any }
+	}
+	var response struct {
+		failed
+		Choices [1]failed
+	}
+	_ = json.Unmarshal(body, &response) // What has another form names none.
+	for _, f := range []failed{response.failed, response.Choices[0]} {
+		for _, said := range []any{f.Error.Code, f.Error.Status, f.Error.Type} {
+			number, _ := strconv.Atoi(fmt.Sprint(said))
+			if status := cmp.Or(namedStatuses[fmt.Sprint(said)], number); http.StatusBadRequest <= status && status < 600 {
+				return status
+			}
+		}
+	}
+	return http.StatusOK
+}
 
 // failure names what a response with no reply means.
 func failure(status int, body string) error {

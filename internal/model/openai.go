@@ -50,13 +50,21 @@ func (openAI) decode(body []byte) (Reply, error) {
 			Total  count `json:"total_tokens"` // xAI has the thinking only here.
 			Cache  struct {
 				Written count `json:"cache_write_tokens"`
+				Read    count `json:"cached_tokens"`
 			} `json:"prompt_tokens_details"`
+			// Gateways also pass on Anthropic's names for those.
+			Written count `json:"cache_creation_input_tokens"`
+			Read    count `json:"cache_read_input_tokens"`
 		}
 	}
 	if json.Unmarshal(body, &response) != nil || len(response.Choices) == 0 || response.Error != nil || response.Choices[0].Error != nil {
 		return Reply{}, errNoReply
 	}
 	choice, usage := response.Choices[0], response.Usage
+	written, read := max(usage.Cache.Written, usage.Written), max(usage.Cache.Read, usage.Read)
+	if usage.Input > 0 && max(written, read) > usage.Input { // They cannot be a part of it, so the gateway counts them apart.
+		usage.Input += written + read
+	}
 	reply := Reply{Model: response.Model, Tokens: Tokens{int(usage.Input), int(usage.Output)}, limited: int(usage.Output), wroteCache: usage.Cache.Written > 0}
 	if usage.Input > 0 {
 		reply.Output = max(reply.Output, int(usage.Total-usage.Input))

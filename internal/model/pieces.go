@@ -74,6 +74,19 @@ func (r *room) lookInto(ctx context.Context, request Request, counted int) (isSe
 	return true, err
 }
 
+// growsWhenPadded returns [ErrPromptCut] if a longer request has the same count, which is then the size of the context.
+func (r *room) growsWhenPadded(ctx context.Context, request Request, counted int) error {
+	longer := Request{Instructions: request.Instructions, Material: request.Material + "\nPay no heed to this padding:" + padding(3*countSlack), Schema: request.Schema}
+	more, err := r.countSurely(ctx, longer)
+	if err != nil && !errors.Is(err, ErrRejected) {
+		return err
+	}
+	if more > 0 && counted-countSlack < more && more < counted+countSlack {
+		return errCut(request, counted)
+	}
+	return nil
+}
+
 // addsUp has a request's material counted in pieces that surely fit, and returns [ErrPromptCut] unless their sum agrees.
 func (r *room) addsUp(ctx context.Context, request Request, counted, fits int) error {
 	with := func(material string) Request {
@@ -87,12 +100,8 @@ func (r *room) addsUp(ctx context.Context, request Request, counted, fits int) e
 		return err
 	}
 	if mayBeAtContext := counted >= fits; mayBeAtContext { // The sum would not show that a few tokens were lost.
-		more, err := r.countSurely(ctx, with(request.Material+"\nPay no heed to this padding:"+padding(3*countSlack)))
-		if err != nil && !errors.Is(err, ErrRejected) {
+		if err := r.growsWhenPadded(ctx, request, counted); err != nil {
 			return err
-		}
-		if more > 0 && counted-countSlack < more && more < counted+countSlack {
-			return errCut(request, counted)
 		}
 	}
 	size := max(max(fits, counted)-bare, countSlack)

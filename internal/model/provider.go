@@ -12,6 +12,7 @@ import (
 	"os"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -217,7 +218,7 @@ func (p *provider) callInDialect(ctx context.Context, r Request) (Reply, error) 
 	spoken := p.habits.current()
 	reply, err := p.post(ctx, r, spoken)
 	if rejection, ok := errors.AsType[*statusError](err); ok && errors.Is(err, ErrRejected) {
-		if other := spoken.after(rejection.body); other != spoken {
+		if other := spoken.after(rejection.body, isSignOfLife(err)); other != spoken {
 			if reply, err = p.post(ctx, r, other); err == nil {
 				p.habits.change(func(d *dialect) { *d = other })
 			}
@@ -245,16 +246,22 @@ func (p *provider) post(ctx context.Context, r Request, in dialect) (Reply, erro
 	p.beat.Begin()
 	defer p.beat.End()
 	response, err := p.transport.RoundTrip(request)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		p.room.restart()
+	}
 	if err != nil {
 		return Reply{}, err
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxResponse))
-	if response.StatusCode != http.StatusOK {
+	refusal := func(status int) error {
 		if !r.isProbe { // A probe may be over a quota that no page comes near.
 			p.limits.heed(time.Now(), response.Header)
 		}
-		return Reply{}, failure(response.StatusCode, p.withoutKey(text))
+		return failure(status, p.withoutKey(text))
+	}
+	if response.StatusCode != http.StatusOK {
+		return Reply{}, refusal(response.StatusCode)
 	}
 	if err != nil {
 		return Reply{}, err
@@ -264,7 +271,7 @@ func (p *provider) post(ctx context.Context, r Request, in dialect) (Reply, erro
 	reply.counted, reply.limited = reply.Input, min(reply.limited, reply.Output)
 	switch {
 	case errors.Is(err, errNoReply): // Some gateways send an error with the status 200.
-		return reply, fmt.Errorf("%w: %w", errNoReply, failure(response.StatusCode, p.withoutKey(text)))
+		return reply, fmt.Errorf("%w: %w", errNoReply, refusal(statusWithin(text)))
 	case err == nil && strings.TrimSpace(reply.Text) == "":
 		return reply, errEmpty
 	}

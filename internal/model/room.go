@@ -3,6 +3,7 @@ package model
 import (
 	"context"
 	"errors"
+	"math/bits"
 	"strings"
 	"sync"
 	"time"
@@ -33,6 +34,9 @@ type counter interface {
 //
 // That size comes from the server, or else from the settings, or else from probes: prompts of mere padding, whose count shows that so
 // much fits. They run in the background, one for all calls. A prompt that none of these covers is counted in pieces: see [room.addsUp].
+//
+// A server may be started again with a smaller context. So one that states its size is asked after each reply. Of any other, all is
+// learned anew if it was down, or if a count that looks short or round proves to be of a cut prompt.
 type room struct {
 	server counter
 	life   context.Context // of the probes
@@ -42,6 +46,7 @@ type room struct {
 	setting int  // the operator's word for that, until it proves false
 	counts  bool // the server has given a count
 	asked   bool // for its context
+	states  bool // it gave that
 	isFinal bool // fits is the whole context, so probes could add nothing
 	probing *probe
 
@@ -74,7 +79,11 @@ func (r *room) check(ctx context.Context, request Request, counted int) error {
 	}
 	r.mu.Lock()
 	r.counts = true
+	states := r.states
 	r.mu.Unlock()
+	if states {
+		states = r.askAgain(ctx)
+	}
 	if r.looksShort(request, counted) {
 		if isSettled, err := r.lookInto(ctx, request, counted); isSettled {
 			return err
@@ -94,8 +103,16 @@ func (r *room) check(ctx context.Context, request Request, counted int) error {
 	r.mu.Lock()
 	fits := r.fits
 	r.mu.Unlock()
-	if need <= fits {
+	switch {
+	case need > fits:
+	case states || !isRound(counted):
 		return nil
+	default:
+		err := r.growsWhenPadded(ctx, request, counted)
+		if errors.Is(err, ErrPromptCut) {
+			r.forget(request)
+		}
+		return err
 	}
 	err := r.addsUp(ctx, request, counted, fits)
 	if errors.Is(err, errTakesNoProbe) {
@@ -105,6 +122,26 @@ func (r *room) check(ctx context.Context, request Request, counted int) error {
 		return nil
 	}
 	return err
+}
+
+// askAgain takes the size that the server now states, and reports whether it states any.
+func (r *room) askAgain(ctx context.Context) (states bool) {
+	stated := r.server.statedContext(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if stated == 0 {
+		r.unlearn()
+		return false
+	}
+	r.fits = stated
+	return true
+}
+
+// isRound reports whether a count is about a power of two, as the sizes of contexts are.
+func isRound(counted int) bool {
+	const leastContext, kept = 2048, 4 // A server keeps a few tokens for itself.
+	above := counted + kept
+	return above >= leastContext && above-1<<(bits.Len(uint(above))-1) < 2*kept
 }
 
 // widen returns the probe to wait for, and starts it if need be. It returns nil if so many tokens fit, or if no probe would help.
@@ -149,7 +186,7 @@ func (r *room) run(p *probe, length int, hasAsked bool, setting int) {
 	r.probing, p.passed = nil, counted >= length
 	switch wasCut := counted > 0 && !p.passed; {
 	case stated > 0:
-		r.fits, r.isFinal = stated, true
+		r.fits, r.isFinal, r.states = stated, true, true
 	case setting > 0 && !wasCut:
 		r.fits, r.isFinal = setting, true
 	default:
@@ -168,6 +205,17 @@ func (r *room) forget(request Request) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if request.bytes() <= r.fits {
-		r.fits, r.setting, r.asked, r.isFinal = 0, 0, false, false
+		r.unlearn()
+		r.setting = 0
 	}
 }
+
+// restart is for when a server is down. It may come back with another context.
+func (r *room) restart() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unlearn()
+}
+
+// unlearn needs the lock.
+func (r *room) unlearn() { r.fits, r.asked, r.states, r.isFinal = 0, false, false, false }

@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 	"unicode/utf8"
@@ -233,4 +235,42 @@ func TestTheTimeoutFitsTheProvider(t *testing.T) {
 			t.Errorf("a quick provider that hangs was waited for for %v", time.Since(began))
 		}
 	})
+}
+
+// The prompt loses too little for its count to look short.
+func TestAContextThatShrinksALittleIsNoticed(t *testing.T) {
+	for name, c := range map[string]struct {
+		shrunk       int
+		states, dies bool
+	}{"it says so": {shrunk: 4500, states: true}, "it was down meanwhile": {shrunk: 4500, dies: true}, "its size is round": {shrunk: 4096}} {
+		virtual.Run(t, name, func(t *testing.T) {
+			e := withRoomFor(32768)
+			client := inMemory(t, Config{}, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if c.states && r.URL.Path == "/props" {
+					fmt.Fprintf(w, `{"default_generation_settings":{"n_ctx":%d}}`, e.context.Load())
+					return
+				}
+				e.ServeHTTP(w, r)
+			}))
+			if _, err := client.Complete(t.Context(), pageOf(4900)); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Second) // Its probes end.
+			if transport := client.providers[0].transport; c.dies {
+				transport.CloseIdleConnections()
+				dial := transport.DialContext
+				transport.DialContext = func(context.Context, string, string) (net.Conn, error) { return nil, syscall.ECONNREFUSED }
+				if _, err := client.Complete(t.Context(), pageOf(100)); err == nil {
+					t.Fatal("a server that is down has replied")
+				}
+				transport.DialContext = dial
+			}
+			e.context.Store(int64(c.shrunk))
+			for _, tokens := range []int{4900, 3000, 4600} {
+				if _, err := client.Complete(t.Context(), pageOf(tokens)); errors.Is(err, ErrPromptCut) != (tokens > c.shrunk) || tokens < c.shrunk && err != nil {
+					t.Errorf("%d tokens gave %v", tokens, err)
+				}
+			}
+		})
+	}
 }

@@ -102,8 +102,13 @@ func countIn(text string) int64 {
 
 var (
 	staleWarning = regexp.MustCompile(`(^|, *)11[012] `)
-	overdue      = regexp.MustCompile(`\bttl=-(\d+)`) // in Cache-Status (RFC 9211)
-	lifetimes    = []*regexp.Regexp{regexp.MustCompile(`s-maxage="?(\d+)`), regexp.MustCompile(`max-age="?(\d+)`)}
+	// A cache may report under any name. These are its words for an old copy. In Cache-Status, "fwd=stale" says that it asked for a new one.
+	staleStatus = regexp.MustCompile(`stale($|[^a-z])|\bupdating\b|refresh_fail`)
+	noStatus    = regexp.MustCompile(`control|tag|key`)
+	renewed     = strings.NewReplacer("stale-while-revalidate", "", "stale-if-error", "", "fwd=stale", "")
+	overdue     = regexp.MustCompile(`\bttl=-(\d+)`) // in Cache-Status (RFC 9211)
+	neverFresh  = regexp.MustCompile(`no-(cache|store)($|[^=])`)
+	lifetimes   = []*regexp.Regexp{regexp.MustCompile(`s-maxage="?(\d+)`), regexp.MustCompile(`max-age="?(\d+)`)}
 )
 
 const (
@@ -114,7 +119,7 @@ const (
 // isStale reports whether a cache says that it could not renew a copy, or that copy is far past its lifetime (RFC 9111, 4.2).
 func isStale(header http.Header, now time.Time) bool {
 	all := func(name string) string { return strings.ToLower(strings.Join(header[name], ", ")) }
-	if staleWarning.MatchString(all("Warning")) || strings.Contains(all("Cf-Cache-Status")+all("X-Cache-Status")+all("X-Cache"), "stale") {
+	if staleWarning.MatchString(all("Warning")) || saysStale(header) {
 		return true
 	}
 	if match := overdue.FindStringSubmatch(all("Cache-Status")); match != nil && secondsIn(match[1]) > renewalGrace {
@@ -126,27 +131,47 @@ func isStale(header http.Header, now time.Time) bool {
 	if err != nil {
 		sent = now
 	}
-	if lifetime := lifetimeOf(header.Get("Expires"), sent, all("Cdn-Cache-Control"), all("Surrogate-Control"), control); lifetime > 0 {
-		return age-lifetime > renewalGrace || max(now.Sub(sent), 0)-lifetime > unknownGrace
+	lifetime, isStated := lifetimeOf(header.Get("Expires"), sent, all("Cdn-Cache-Control"), all("Surrogate-Control"), control)
+	switch {
+	case lifetime == 0 && strings.Contains(control, "must-revalidate"):
+		return false // Hosts that purge their caches at each change give any age, with this promise to serve nothing stale.
+	case !isStated:
+		return age > unknownGrace
 	}
-	// Hosts that purge their caches at each change give any age, with the promise to serve nothing stale.
-	return age > unknownGrace && !strings.Contains(control, "must-revalidate")
+	return age-lifetime > renewalGrace || max(now.Sub(sent), 0)-lifetime > unknownGrace
+}
+
+// saysStale reports whether any cache on the way says that it has sent an old copy.
+func saysStale(header http.Header) bool {
+	for name, values := range header {
+		if isUsual[name] || !strings.Contains(strings.ToLower(name), "cache") || noStatus.MatchString(strings.ToLower(name)) {
+			continue
+		}
+		status := strings.ToLower(strings.Join(values, ", "))
+		if hasFailed := strings.Contains(status, "fwd-status=5"); !hasFailed {
+			status = renewed.Replace(status)
+		}
+		if staleStatus.MatchString(status) {
+			return true
+		}
+	}
+	return false
 }
 
 // lifetimeOf takes the first that is stated. A CDN's own goes before a browser's (RFC 9213).
-func lifetimeOf(expires string, sent time.Time, controls ...string) time.Duration {
+func lifetimeOf(expires string, sent time.Time, controls ...string) (_ time.Duration, isStated bool) {
 	for _, control := range controls {
 		for _, directive := range lifetimes {
 			if match := directive.FindStringSubmatch(control); match != nil {
-				return secondsIn(match[1])
+				return secondsIn(match[1]), true
 			}
 		}
 	}
 	if expires == "" {
-		return 0
+		return 0, slices.ContainsFunc(controls, neverFresh.MatchString)
 	}
 	end, _ := http.ParseTime(expires) // What is no date is in the past.
-	return end.Sub(sent)
+	return max(end.Sub(sent), 0), true
 }
 
 func secondsIn(text string) time.Duration { return time.Duration(countIn(text)) * time.Second }

@@ -20,6 +20,10 @@ func TestHeadersThatSayAReplyIsNotThePage(t *testing.T) {
 		"Age: 70|Cache-Control: max-age=60": true, "Age: 3000|Cache-Control: max-age=60, s-maxage=3600": true, "Age: 172800|Cache-Control: max-age=0, must-revalidate": true,
 		"Age: 3600|Cache-Control: max-age=60|CDN-Cache-Control: max-age=86400": true, "Age: 3600|Cache-Control: s-maxage=60|Surrogate-Control: max-age=86400": true,
 		"Age: 3600|Cache-Control: max-age=86400|CDN-Cache-Control: max-age=60": false,
+		"Age: 72000|Cache-Control: max-age=0, stale-if-error=86400":            false, "Age: 72000|Cache-Control: no-cache": false, "Age: 72000|Expires: 0": false,
+		"X-Nextjs-Cache: STALE": false, "X-Proxy-Cache: MISS, HIT-STALE": false, "CF-Cache-Status: UPDATING": false, "X-Cache: TCP_REFRESH_FAIL_HIT": false,
+		"Cache-Status: edge; fwd=stale; fwd-status=503": false, "Cache-Status: edge; fwd=stale; fwd-status=304": true,
+		"Age: 5|Cache-Control: max-age=0, stale-while-revalidate=60": true, "Cache-Tag: stale": true, "X-Cache-Debug: /news/stalemate": true, "Age: 72000": true,
 
 		"Refresh: 0; url=/new": false, "Refresh: 30": true,
 		"X-Next-Page: 2": false, "Content-Range: 0-1/3": false, "Content-Range: items 0-1/2": true,

@@ -70,8 +70,8 @@ func sheetLife(header http.Header, now time.Time) time.Duration {
 	if err != nil {
 		sent = now
 	}
-	life := lifetimeOf(header.Get("Expires"), sent, strings.ReplaceAll(control, "s-maxage", "")) // which is only for shared caches
-	return min(max(life, 0)-secondsIn(header.Get("Age")), longestSheetLife)
+	life, _ := lifetimeOf(header.Get("Expires"), sent, strings.ReplaceAll(control, "s-maxage", "")) // which is only for shared caches
+	return min(life-secondsIn(header.Get("Age")), longestSheetLife)
 }
 
 // A visit is the reading of one page with its sheets and frames. It is safe for concurrent use.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 func answering(answer, equivalence, more string) *contract.Template {
@@ -189,7 +190,7 @@ func TestTodayIsNamedOnlyForAPageWithNoDate(t *testing.T) {
 	if material := prompt(call).Material; !strings.Contains(material, "Today is Friday, 2027-01-08") {
 		t.Error(material)
 	}
-	call.Page.Date = call.Today.AddDate(0, 0, -3)
+	call.Page.Published = source.StampOf(call.Today.AddDate(0, 0, -3))
 	if material := prompt(call).Material; strings.Contains(material, "2027-01-08") || !strings.Contains(material, "Tuesday, 2027-01-05.") {
 		t.Error(material)
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/judge"
 	"github.com/tallyhall/tallyhall/internal/model"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 type modelFunc func(r model.Request) (string, error)
@@ -137,7 +138,7 @@ func TestHalfAnAnswerIsKeptWithoutARepair(t *testing.T) {
 func TestAPageThatWasCutCannotSayThatNothingHappened(t *testing.T) {
 	const denial = `{"answer": {"minutes": 0, "diverted": false}, "quotes": ["We are sorry"]}`
 	call := reading(page)
-	call.Page.Cut, call.Page.Date = true, time.Date(2019, time.November, 18, 23, 0, 0, 0, time.UTC)
+	call.Page.Cut, call.Page.Published = true, source.StampOf(time.Date(2019, time.November, 18, 23, 0, 0, 0, time.UTC))
 	if material := prompt(call).Material; !strings.Contains(material, cutShort) || !strings.Contains(material, "Monday, 2019-11-18 at 23:00 +00:00.") {
 		t.Errorf("the model is not told of the cut and the date:\n%s", material)
 	}

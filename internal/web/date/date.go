@@ -2,6 +2,7 @@
 package date
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 	"time"
@@ -50,7 +51,7 @@ func Find(text string) time.Time {
 	if stated.HasOffset {
 		return stated.At
 	}
-	return stated.At.Truncate(24 * time.Hour)
+	return cmp.Or(stated.Written, stated.At.Truncate(24*time.Hour))
 }
 
 // cutDay returns the first date in a text, or the zero time, and what follows it in lower case.

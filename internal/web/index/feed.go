@@ -59,8 +59,9 @@ func parseXML(body []byte, address *url.URL) (l list, err error) {
 			if err != nil {
 				return list{}, fmt.Errorf("decode XML: %w", err)
 			}
-			entry := fields.entry()
-			bases.enter(fields[linkBase])
+			link := fields.ownLink(token.Name.Local)
+			entry := fields.entry(link)
+			bases.enter(fields[link+linkBase])
 			entry.URL = bases.resolve(entry.URL)
 			bases.leave()
 			bases.leave()
@@ -69,6 +70,7 @@ func parseXML(body []byte, address *url.URL) (l list, err error) {
 				return l, nil
 			}
 			l.add(to, entry)
+			l.isOfNews = l.isOfNews || l.isSitemap && fields["publication_date"] != ""
 			l.rolls = l.rolls || token.Name.Local != "url" && len(l.entries) >= source.FullList
 		}
 	}
@@ -114,8 +116,14 @@ func (b *bases) resolve(link string) string {
 	return resolve(base, link)
 }
 
-// linkBase is the field for the xml:base of an item's link. No element has such a name.
-const linkBase = "link base"
+// These are the fields for an item's links, the best first. No element has a name with a space.
+const (
+	pageLink       = "link"
+	translatedLink = "link in a language"
+	otherLink      = "link to another form" // such as a recording, or the page for phones
+
+	linkBase = " base" // follows a link's field, to name its xml:base
+)
 
 // linkHolders are the elements of a feed that have a link, and are no entries.
 var linkHolders = []string{"channel", "feed", "image", "textInput", "textinput"}
@@ -140,16 +148,31 @@ func (l *list) placeFor(name string, open []string) *[]source.Entry {
 // An item's fields are by name, and the first of each name counts.
 type item map[string]string
 
-func (f item) entry() source.Entry {
-	address := cmp.Or(f["link"], f["loc"])
+// ownLink names the field that has the address of an item's own page. In a sitemap, a link leads to another form of that page.
+func (f item) ownLink(element string) string {
+	links := []string{pageLink, translatedLink, otherLink, "loc"}
+	if element == "url" || element == "sitemap" {
+		links = []string{"loc"}
+	}
+	return links[max(slices.IndexFunc(links, func(name string) bool { return f[name] != "" }), 0)]
+}
+
+func (f item) entry(link string) source.Entry {
+	address := f[link]
 	if id := cmp.Or(f["guid"], f["id"]); address == "" && strings.HasPrefix(id, "http") {
 		address = id
 	}
-	published := cmp.Or(f["published"], f["pubDate"], f["publication_date"], f["date"])
-	return inWords(source.Entry{
-		URL: address, Title: f["title"], Summary: cmp.Or(f["description"], f["summary"], f["encoded"], f["content"], f["keywords"]),
-		Date: date.Find(cmp.Or(published, f["updated"], f["lastmod"])), Changed: published == "",
-	})
+	e := source.Entry{URL: address, Title: f["title"], Summary: cmp.Or(f["description"], f["summary"], f["encoded"], f["content"], f["keywords"])}
+	return dated(inWords(e), cmp.Or(f["published"], f["pubDate"], f["publication_date"], f["date"]), cmp.Or(f["updated"], f["lastmod"], f["modified"]))
+}
+
+// dated gives an entry the times that its list states, of which either may be "".
+func dated(e source.Entry, published, changed string) source.Entry {
+	e.Date, e.Changed = date.Find(cmp.Or(published, changed)), published == ""
+	if published != "" && changed != published {
+		e.Edited = date.Find(changed)
+	}
+	return e
 }
 
 // readItem reads up to the end of an item. A field's text includes that of the markup in it.
@@ -178,9 +201,14 @@ func readItem(decoder *bound.XMLDecoder) (item, error) {
 			case depth == 0 && isMedia(token.Name):
 				name = ""
 			case depth == 0:
-				name, text = token.Name.Local, append(text[:0], alternateLink(token)...)
-				if name == "link" && fields[name] == "" {
-					fields[linkBase] = baseOf(token)
+				name, text = token.Name.Local, text[:0]
+				if name == "link" {
+					var address string
+					name, address = linkOf(token)
+					text = append(text, address...)
+					if fields[name] == "" {
+						fields[name+linkBase] = baseOf(token)
+					}
 				}
 			default:
 				text = append(text, ' ')
@@ -203,19 +231,25 @@ func isMedia(name xml.Name) bool {
 	return strings.Contains(name.Space, "mrss") || name.Space == "media"
 }
 
-// alternateLink returns the address in an Atom link, if it is that of the entry's own page.
-func alternateLink(element xml.StartElement) (address string) {
-	for _, a := range element.Attr {
-		switch {
-		case element.Name.Local != "link" || a.Name.Local == "hreflang" && strings.Contains(element.Name.Space, "xhtml"):
-			return ""
-		case a.Name.Local == "rel" && a.Value != "alternate":
-			return ""
-		case a.Name.Local == "href":
-			address = a.Value
+// linkOf returns the field that a link belongs in, and its address if that is an attribute, as in Atom.
+func linkOf(element xml.StartElement) (field, address string) {
+	given := func(name string) string {
+		if i := slices.IndexFunc(element.Attr, func(a xml.Attr) bool { return a.Name.Local == name }); i >= 0 {
+			return strings.TrimSpace(element.Attr[i].Value)
 		}
+		return ""
 	}
-	return address
+	address = given("href")
+	scheme, _, hasScheme := strings.Cut(strings.ToLower(address), "://")
+	switch {
+	case cmp.Or(given("rel"), "alternate") != "alternate":
+		return pageLink, ""
+	case given("media") != "", !strings.Contains(strings.ToLower(cmp.Or(given("type"), "html")), "html"), hasScheme && !strings.ContainsAny(scheme, "/?") && !strings.HasPrefix(scheme, "http"):
+		return otherLink, address
+	case given("hreflang") != "":
+		return translatedLink, address
+	}
+	return pageLink, address
 }
 
 func parseJSONFeed(body []byte) (l list, err error) {
@@ -231,6 +265,7 @@ func parseJSONFeed(body []byte) (l list, err error) {
 			Text                string `json:"content_text"`
 			HTML                string `json:"content_html"`
 			Published           string `json:"date_published"`
+			Changed             string `json:"date_modified"`
 		}
 	}
 	if json.Unmarshal(body, &feed) != nil || !strings.Contains(feed.Version, "jsonfeed.org") {
@@ -241,7 +276,7 @@ func parseJSONFeed(body []byte) (l list, err error) {
 		if id, _ := i.ID.(string); i.URL == "" && strings.HasPrefix(id, "http") {
 			i.URL = id
 		}
-		l.add(&l.entries, inWords(source.Entry{URL: i.URL, Title: i.Title, Summary: cmp.Or(i.Summary, i.Text, i.HTML), Date: date.Find(i.Published)}))
+		l.add(&l.entries, dated(inWords(source.Entry{URL: i.URL, Title: i.Title, Summary: cmp.Or(i.Summary, i.Text, i.HTML)}), i.Published, i.Changed))
 	}
 	return l, nil
 }

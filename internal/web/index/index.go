@@ -9,6 +9,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tallyhall/tallyhall/internal/web/article"
 	"github.com/tallyhall/tallyhall/internal/web/source"
@@ -34,6 +35,7 @@ type list struct {
 	entries, indexes   []source.Entry
 	cut, rolls, loose  bool
 	isSitemap, emptied bool
+	isOfNews           bool // it is a sitemap with the fields of news
 	found, isOfLinks   bool
 	echoes, denies     bool
 	hasOtherItems      bool // it has links in elements that are not known as entries
@@ -85,6 +87,7 @@ func Parse(body []byte, request source.Request) (source.Page, error) {
 	if err != nil {
 		return source.Page{}, err
 	}
+	dropBuildTime(l.entries)
 	entries, entriesCut := tidy(l.entries, base, l.isOfLinks)
 	indexes, indexesCut := tidy(l.indexes, base, false)
 	if len(indexes) > source.MaxSublists {
@@ -93,8 +96,20 @@ func Parse(body []byte, request source.Request) (source.Page, error) {
 	slices.SortStableFunc(indexes, newestFirst)
 	return source.Page{
 		Entries: entries, Indexes: indexes, Cut: l.cut || entriesCut || indexesCut,
-		Rolls: l.rolls, Loose: l.loose, Emptied: l.emptied, Found: l.found, Echoes: l.echoes, Denies: l.denies,
+		Rolls: l.rolls || l.isOfNews, News: l.isOfNews, Loose: l.loose, Emptied: l.emptied, Found: l.found, Echoes: l.echoes, Denies: l.denies,
 	}, nil
+}
+
+// dropBuildTime forgets a change that every entry has. That is when the list was built, and says nothing of any article.
+func dropBuildTime(entries []source.Entry) {
+	const fewest = 3
+	differs := func(e source.Entry) bool { return e.Latest().Sub(entries[0].Latest()).Abs() > time.Minute }
+	if len(entries) < fewest || slices.ContainsFunc(entries, differs) {
+		return
+	}
+	for i := range entries {
+		entries[i].Edited = time.Time{}
+	}
 }
 
 // maxListed is twice what a sitemap may hold.
@@ -155,7 +170,7 @@ func tidy(listed []source.Entry, base *url.URL, areLinks bool) (entries []source
 		summaries += len(kept.Summary)
 		kept.Cut = kept.Cut || e.Cut || len(e.Title) > maxTitle || len(e.Summary) > longest
 		if kept.Date.IsZero() {
-			kept.Date, kept.Changed = e.Date, e.Changed
+			kept.Date, kept.Edited, kept.Changed = e.Date, e.Edited, e.Changed
 		}
 	}
 	if len(entries) <= MaxEntries {

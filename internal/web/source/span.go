@@ -7,6 +7,9 @@ type Stamp struct {
 	At        time.Time // as if in UTC, unless it has an offset
 	HasOffset bool
 	IsDay     bool // it stands for the whole day that begins At, and has no offset
+
+	// Written is the hour that was stated, if it is taken for a day only because it is midnight in UTC.
+	Written time.Time
 }
 
 // StampOf returns the stamp of a time whose offset is known, such as an [Entry]'s. Midnight
@@ -15,10 +18,12 @@ func StampOf(t time.Time) Stamp {
 	if t.IsZero() {
 		return Stamp{}
 	}
-	for _, t := range []time.Time{t, t.UTC()} {
-		if hour, minute, second := t.Clock(); hour+minute+second == 0 {
-			return Stamp{At: time.Date(t.Year(), t.Month(), t.Day(), 0, 0, 0, 0, time.UTC), IsDay: true}
-		}
+	isMidnight := func(t time.Time) bool { return t.Hour()+t.Minute()+t.Second() == 0 }
+	switch {
+	case isMidnight(t):
+		return Stamp{At: time.Date(t.Year(), t.Month(), t.Day(), 0, 0, 0, 0, time.UTC), IsDay: true}
+	case isMidnight(t.UTC()):
+		return Stamp{At: t.UTC().Truncate(time.Second), IsDay: true, Written: t}
 	}
 	return Stamp{At: t, HasOffset: true}
 }
