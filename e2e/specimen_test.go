@@ -28,15 +28,18 @@ type oldNetwork struct {
 	founders `json:"-"`
 	rules    string // the folder of its specimen
 
-	Network     string
-	PublicKey   string            `json:"public_key"`
-	Tokens      map[string]string // by application, and "holder", "desk" and "revoked"
-	Quarantined []string
-	Closed      bool // by `emergency close network`
-	Ended       []oldQuestion
-	Open        map[string]oldQuestion // by key
-	Exports     map[string]json.RawMessage
-	Reads       []struct {
+	Network      string
+	PublicKey    string            `json:"public_key"`
+	Tokens       map[string]string // by application, and "holder", "desk" and "revoked"
+	Quarantined  []string
+	Closed       bool // by `emergency close network`
+	Ended        []oldQuestion
+	Open         map[string]oldQuestion // by key
+	Exports      map[string]json.RawMessage
+	Named        map[string]string // the ids of further questions, from rules 5 on,
+	LaterExports map[string]string `json:"later_exports"` // and by the same names, the exports of those that had ended
+	Timesheet    timesheet
+	Reads        []struct {
 		App, Path string
 		Reply     any
 	}
@@ -75,8 +78,11 @@ func unpackSpecimen(t *testing.T, rules string) *oldNetwork {
 			n.check(os.CopyFS(h.StoreDir(), os.DirFS(n.path("node0", "data", "store"))))
 			n.check(os.CopyFS(h.LogDir(), os.DirFS(n.path("node0", "data", "log"))))
 		}
+		if h.Settings.Archive != nil {
+			h.Settings.Archive.Dir = n.path("archive")
+		}
 		h.Settings = home.Settings{ // These allow no webhook a private address, so nothing goes to the receiver's old port.
-			Self: record.Validator(v), API: place.API, Listen: place.Peer, Routes: map[record.Validator]string{}, Slots: h.Settings.Slots,
+			Self: record.Validator(v), API: place.API, Listen: place.Peer, Routes: map[record.Validator]string{}, Slots: h.Settings.Slots, Archive: h.Settings.Archive,
 			Web: server.WebConfig(n.world, v), Model: server.ModelConfig(n.world, v), KeepRecords: config.Duration(100 * 365 * 24 * time.Hour),
 		}
 		for peer, at := range n.places {

@@ -28,6 +28,13 @@ func TestAHeldAppealOutlastsAnUpgradeFromRules4(t *testing.T) {
 	unpackSpecimen(t, "rules-4-held").heldAppealGoesOn()
 }
 
+func TestAHeldAppealOutlastsAnUpgradeFromRules5(t *testing.T) {
+	sideBySide(t)
+	n := unpackSpecimen(t, "rules-5-held")
+	n.heldAppealGoesOn()
+	n.verifies(n.exported(n.Open["held"].ID), "is final")
+}
+
 func (n *oldNetwork) heldAppealGoesOn() {
 	var tried, mended atomic.Bool
 	report, err := fs.ReadFile(examples.Pages, "evening-post.example/port/news/orvik-reopens.html")
@@ -55,6 +62,9 @@ func (n *oldNetwork) heldAppealGoesOn() {
 	}
 	n.all("upgrade shared", "Upgraded", "node0", "node1", "node2", "node3")
 	n.startOnly(0, 1, 2, 3)
+	if n.Closed {
+		n.all("emergency open network", "in force", "node0", "node1", "node2")
+	}
 	n.all("emergency resume demo", "in force", "node0", "node1", "node2")
 
 	was := n.Open["held"].Stood

@@ -24,12 +24,12 @@ var mayKnow = map[string]string{
 	"rules/ruling":     "",
 	"contract":         "sha rules/ruling web/dfa web/source web/selector web/notation rules/payout rules/globe prefetch",
 	"ballot":           "",
-	"accounts":         "record contract shelving spending strictjson rules/payout rules/ledger upgrade/stream prefetch",
+	"accounts":         "record contract shelving spending strictjson rules/payout rules/ledger upgrade/stream upgrade/layout prefetch",
 	"shelving":         "record",
 	"spending":         "record",
 	"rules/count":      "ballot",
-	"certificate":      "record contract ballot rules rules/payout upgrade/stream prefetch",
-	"kernel":           "record contract ballot rules certificate shelving spending rules/payout upgrade/stream prefetch",
+	"certificate":      "record contract ballot rules rules/payout upgrade/stream upgrade/layout prefetch",
+	"kernel":           "record contract ballot rules certificate shelving spending rules/payout upgrade/stream upgrade/layout prefetch",
 	"steering":         "record ballot rules/count certificate kernel spending prefetch",
 	"hall":             "record accounts spending contract ballot certificate kernel steering upgrade/stream prefetch",
 	"evidence":         "record contract web/dfa web/source",
@@ -60,7 +60,7 @@ var mayKnow = map[string]string{
 	"api/reference":    "",
 	"api/accesslog":    "",
 	"api/limit":        "",
-	"api/statements":   "record durable upgrade/legacy",
+	"api/statements":   "record durable upgrade/layout",
 	"api/webhook":      "client web durable",
 	"api":              "sums record accounts contract ballot certificate kernel spending hall seal epoch client strictjson fairqueue upgrade/legacy",
 	"opentree":         "record accounts certificate kernel hall seal api/view",
@@ -70,7 +70,8 @@ var mayKnow = map[string]string{
 	"rules/ledger":     "",
 	"rules/globe":      "",
 	"upgrade/stream":   "record spending",
-	"upgrade/legacy":   "record shelving upgrade/stream",
+	"upgrade/legacy":   "record shelving upgrade/stream upgrade/layout",
+	"upgrade/layout":   "record",
 	"upgrade":          "record accounts ballot hall seal epoch durable order store node api/webhook",
 }
 
@@ -79,7 +80,7 @@ var outside = []string{"lab", "cli", "cmd", "e2e", "examples", "scenarios", "pro
 
 // Pure packages give the same output for the same input, on every node and in
 // the simulator.
-var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "judge/lookout", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/legacy", "rules/payout", "rules/ledger", "rules/globe", "rules/ruling", "evidence", "prefetch", "signatures", "signatures/lanes", "sha"}
+var pure = []string{"record", "contract", "ballot", "shelving", "spending", "accounts", "rules/count", "certificate", "kernel", "steering", "hall", "judge", "judge/lookout", "web/source", "web/selector", "web/notation", "web/bound", "web/article", "web/index", "web/date", "web/dfa", "web/robots", "upgrade/stream", "upgrade/legacy", "upgrade/layout", "rules/payout", "rules/ledger", "rules/globe", "rules/ruling", "evidence", "prefetch", "signatures", "signatures/lanes", "sha"}
 
 func TestPackagesKnowOnlyWhatTheyMay(t *testing.T) {
 	eachFile(t, func(pkg, name string, file *ast.File) {

@@ -93,6 +93,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [recovery](recovery.md) | A mark beside the keys keeps old disks from reviving the log. Operators restart it together, from one disk if need be. |
 | [upgrade](upgrade.md) | A network stops at a checkpoint, and its operators convert that and seal it off the log. A recorded log is the rules' fingerprint. |
 | [upgrade-from-rules-4](upgrade-from-rules-4.md) | Format 6 is read through frozen layouts. What a policy remembers is carried so that it binds no less, and old records keep the checks of their draws and commitments. |
+| [upgrade-from-rules-5](upgrade-from-rules-5.md) | The books of format 7 are taken over whole, and a test pins the layouts that this relies on. Open questions go into a new kernel, as in every upgrade. |
 | [replaying-results](replaying-results.md) | An upgrade fills each ledger from its policy's sealed results, once and in order. The stored tallies had lost facts. |
 | [note-for-cometbft](note-for-cometbft.md) | The faults that are CometBFT's, and what we do about each. |
 | [restarts](restarts.md) | A starting node signs only above a fresh nonce of its own, with one exception for a halted log. A judge remembers what it has said until the ballot is done with it. |

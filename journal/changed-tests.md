@@ -85,3 +85,8 @@ The changed line leaves out the claims that have `AwaitsEdition`. The books set 
 
 **The outside check needed no change.** After a move, its trials expect sums, and none expects a note or an outcome that the new rule changes. So it does not test the new rule either. Only the hall's tests do.
 One run of the outside check on the cure broke no promise. It had four validators, the seed 4417, 70 seconds of light load and no faults.
+
+## Restoring a backup of rules 5
+
+`TestNeitherANodeNorARestoreGuessesAtAFormat` required `restore` to refuse the format just before today's. That is now format 7, whose backups must restore.
+The test names format 6 in its place, which is the format that it named at the release of rules 5. `TestABackupOfFormat7IsRestoredButNotRun` checks that a node still refuses to start on format 7.

@@ -49,6 +49,10 @@ func (b *Books) Load(entry stream.Entry) error {
 		b.keepLookingBack(e.Name, &lookBack{Contract: e.Contract, Claim: e.Claim, Editions: e.Editions}, b.Now.Unix)
 	case *stream.Note:
 		b.host.Shelf.Put(append(noteSections[e.Kind].key(), e.Key...), e.Value)
+	case *stream.KeptRow:
+		return b.carryRow(e)
+	case *stream.KeptPolicy:
+		return b.carryPolicy(e.ID)
 	default:
 		return fmt.Errorf("a stream has no entry of type %T", entry)
 	}

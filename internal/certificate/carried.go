@@ -2,6 +2,7 @@ package certificate
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -89,6 +90,11 @@ func VerifySeats(rounds []Round, c Context, commitmentTo Committing) error {
 	return nil
 }
 
+// VerifyOwnSeats is [VerifySeats] for a record of rules 5, but for the rounds that it has carried from still earlier ones.
+func (q *Question) VerifyOwnSeats(c Context) error {
+	return VerifySeats(slices.DeleteFunc(slices.Clone(q.Rounds), func(r Round) bool { return r.Carried }), c, commitmentTo)
+}
+
 // CarryOutcome works out what appeals and settlement need of an open question's answer, and earlier rules did not keep.
 func (q *Question) CarryOutcome(c *contract.Case, was *stream.Question) {
 	r := q.Outcome()
@@ -159,6 +165,18 @@ func carryExplanation(a stream.Account) *record.Explanation {
 		e.Evidence = append(e.Evidence, record.Evidence{Source: p.Source, Address: p.Address, ReadAt: p.ReadAt, Passage: p.Text, Cut: p.Cut})
 	}
 	return e
+}
+
+// MarkCarried says that earlier rules have counted all of an open question's rounds so far.
+func (q *Question) MarkCarried() {
+	for i := range q.Rounds {
+		q.Rounds[i].Carried = true
+	}
+	for _, a := range q.Appeals {
+		if a.Hold.Kept != nil {
+			a.Hold.Kept.Carried = true
+		}
+	}
 }
 
 // IsReheard reports whether a hearing takes the place of one that an upgrade broke off.

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/upgrade/layout"
 )
 
 // An Encoder makes the records of ended questions, as [record.SplitRecord] reads them. Its zero value is ready for use.
@@ -101,20 +102,20 @@ func Encode(q *Question) (whole []byte, digest record.Digest) {
 	return whole, record.RecordDigest(head)
 }
 
-// Decode is the inverse of [Encode].
+// Decode is the inverse of [Encode]. It reads the records of rules 5 too.
 func Decode(whole []byte) (*Question, error) {
 	encoded, parts, err := record.SplitRecord(whole)
 	if err != nil {
 		return nil, err
 	}
 	var head record.Head[Question]
-	if err := record.Decode(encoded, &head); err != nil {
+	if err := layout.Decode(encoded, &head); err != nil {
 		return nil, err
 	}
 	hearings := make([]*Hearing, len(parts))
 	for i := range parts {
 		hearings[i] = new(Hearing)
-		if err := record.Decode(parts[i].Bytes, hearings[i]); err != nil {
+		if err := layout.Decode(parts[i].Bytes, hearings[i]); err != nil {
 			return nil, err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/upgrade"
 )
 
 func init() { register(groupRun, backupCommand, restoreCommand, keysCommand) }
@@ -83,6 +84,9 @@ func isWithin(folder, dir string) bool {
 	return false
 }
 
+const restoredOldData = "The data is that of an earlier release. If the network has been upgraded since, first run tallyhall upgrade FOLDER, " +
+	"with a FOLDER that has a validator's upgrade.json. If not, start the node with that release. See docs/UPGRADING.md."
+
 func restoreCommand() *cobra.Command {
 	var dir string
 	cmd := dirFlag(&cobra.Command{
@@ -110,7 +114,11 @@ a file "signed" that is there. Make sure that the old node is off before you sta
 			if onlyData {
 				restored = "Restored the data, and kept the keys and settings that were there. If the shares were lost too, it has the backup's: run tallyhall change join in the folder of each later change, oldest first."
 			}
-			return p.print(map[string]any{"dir": dir, "only_data": onlyData}, func() {
+			needsUpgrade := upgrade.Needed(&home.Home{Dir: dir}) == nil
+			if needsUpgrade {
+				restored += "\n" + restoredOldData
+			}
+			return p.print(map[string]any{"dir": dir, "only_data": onlyData, "needs_upgrade": needsUpgrade}, func() {
 				fmt.Fprintf(p.out, "%s\nThe node catches up before it votes or answers:\n  tallyhall node --dir %s\n", restored, dir)
 			})
 		},

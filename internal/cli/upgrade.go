@@ -133,6 +133,9 @@ func describeBook(w io.Writer, r *upgrade.Report) {
 		}
 		note(c.NeedsMove != "", fmt.Sprintf("These need a move from %s, and get no answer until then: %s", c.Template, c.NeedsMove), "")
 		note(c.Fault != "", fmt.Sprintf("These should be moved from %s: %s", c.Template, c.Fault), "")
+		for _, notice := range c.Mended {
+			note(true, notice, "")
+		}
 		note(c.Owed > 0, "These are owed arrears, which no result will pay", fmt.Sprint(": ", c.Owed))
 		note(c.MayBeOwed, "These may be owed more, which only a question under the old rules can work out", "")
 		note(c.OwedMore > 0, "These owe more by the new rules than they have paid. The next claims bring it, even repeated ones", fmt.Sprint(": ", c.OwedMore))

@@ -69,12 +69,16 @@ func New(cfg Config, host Host) (*Hall, error) {
 	if err := cfg.Check(); err != nil {
 		return nil, err
 	}
-	h := &Hall{cfg: cfg, host: host.withDefaults(), clock: clock{Tick: firstTick, Beat: firstTick}}
-	h.books = accounts.New(cfg.accounts(), host.Host)
+	return around(accounts.New(cfg.accounts(), host.Host), cfg, host), nil
+}
+
+// around returns a hall that has some books, and no question.
+func around(books *accounts.Books, cfg Config, host Host) *Hall {
+	h := &Hall{cfg: cfg, host: host.withDefaults(), books: books, clock: clock{Tick: firstTick, Beat: firstTick}}
 	h.kernel = kernel.New(h.kernelHost(), h.newRoster())
 	h.view, h.steering = &h.kernel.View, steering.New(h.kernel, cfg.Steering)
 	h.steering.Timesheet = &h.books.Timesheet
-	return h, nil
+	return h
 }
 
 func (h *Hall) kernelHost() kernel.Host {

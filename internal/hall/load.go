@@ -3,6 +3,7 @@ package hall
 import (
 	"fmt"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
@@ -14,7 +15,7 @@ type Loader struct{ *Hall }
 
 // NewLoader returns one whose hall stands where the head says, and holds nothing yet.
 func NewLoader(cfg Config, host Host, head stream.Head) (*Loader, error) {
-	h, err := New(cfg, host)
+	h, err := loaded(cfg, host, head.Kept)
 	if err != nil {
 		return nil, err
 	}
@@ -24,6 +25,17 @@ func NewLoader(cfg Config, host Host, head stream.Head) (*Loader, error) {
 	return &Loader{h}, nil
 }
 
+func loaded(cfg Config, host Host, kept *stream.KeptBooks) (*Hall, error) {
+	if kept == nil {
+		return New(cfg, host)
+	}
+	books, err := accounts.TakeOver(cfg.accounts(), host.Host, kept)
+	if err != nil {
+		return nil, err
+	}
+	return around(books, cfg, host), nil
+}
+
 // Load takes the next entry.
 func (l *Loader) Load(entry stream.Entry) error {
 	switch e := entry.(type) {
@@ -31,6 +43,15 @@ func (l *Loader) Load(entry stream.Entry) error {
 		return l.loadQuestion(e)
 	case *stream.Policy:
 		return l.loadPolicy(e)
+	case *stream.KeptRow:
+		if !accounts.IsRow(e.Key) {
+			return l.kernel.CarryRow(e)
+		}
+	case *stream.KeptQuestion:
+		if err := l.kernel.CarryQuestion(e); err != nil {
+			return fmt.Errorf("question %s: %w", e.ID, err)
+		}
+		return nil
 	}
 	return l.books.Load(entry)
 }

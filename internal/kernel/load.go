@@ -28,19 +28,27 @@ func (k *Kernel) LoadHead(head stream.Head) {
 // Those of one contract must come in order of position.
 func (k *Kernel) LoadQuestion(r *certificate.Question, size int, was *stream.Question) {
 	r.CarryOutcome(k.host.Books.Case(r), was)
-	if r.Status == certificate.Accepted {
-		r.Reopen(k.state.Now)
-	}
-	q := &Question{state: questionState{Record: *r, Size: size, Read: record.Sources(was.Read)}, payer: k.host.Books.Payer(r)}
+	q := &Question{state: questionState{Record: *r, Size: size, Read: record.Sources(was.Read)}}
 	q.state.Seen, q.state.Beside, q.state.Informed, q.state.Preceded = certificate.CarryArticles(was.Seen), was.Beside, was.Informed, was.Informed
 	if was.Refuting != nil {
 		q.state.Lapse = &lapse{Reason: was.Refuting.Reason}
 		q.state.Refuting, q.state.Lapse.Cause = certificate.CarryRefuting(was.Refuting)
 	}
-	if r.Status == certificate.Pending {
+	k.shelveCarried(q, nil)
+}
+
+// shelveCarried takes a question that waits on no hearing, and the sweep that its docket is to have, if any.
+func (k *Kernel) shelveCarried(q *Question, due *sweep) {
+	r := &q.state.Record
+	q.payer = k.host.Books.Payer(r)
+	switch {
+	case r.Limits.Check:
+		k.state.Census.Checks++
+	case r.Status == certificate.Pending:
 		k.state.Census.Pending++
-	} else {
+	default:
 		k.state.Census.Accepted++
+		r.Reopen(k.state.Now)
 	}
 	k.dispute(q, r.Disputed())
 	if r.Outcome() == nil || r.Disputed() {
@@ -54,7 +62,7 @@ func (k *Kernel) LoadQuestion(r *certificate.Question, size int, was *stream.Que
 		if r.Status == certificate.Accepted {
 			d.Admitted = r.Position
 		}
-		d.Due = k.state.Now.Clock
+		d.Due, d.Sweep = k.state.Now.Clock, due
 		k.shelveDocket(q.folder)
 	}
 	k.writeSums()

@@ -40,13 +40,14 @@ func (r *Run) convert(ctx context.Context, old *source, work workingCopy, height
 		if err := cmp.Or(ctx.Err(), c.Load(entry)); err != nil {
 			return err
 		}
-		c.Read(func(h *hall.Hall) { c.report.add(entry, h.Books()) })
+		c.Read(func(h *hall.Hall) { c.report.addLoaded(entry, h) })
 		loaded()
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
+	c.Read(func(h *hall.Hall) { c.report.finish(h.Books()) })
 	for _, request := range old.untaken {
 		var genuine bool // or a validator could have any request refused, by carrying a forgery of it
 		c.Read(func(h *hall.Hall) {

@@ -34,6 +34,9 @@ func (old *source) checkOwnLog(work workingCopy, cfg order.Config) (order.Tail, 
 
 // checkQuiet refuses a stop at a height if it was not quiet, and notes the requests that were refused until then.
 func (old *source) checkQuiet(h *home.Home, cfg order.Config, height uint64, tails []order.Tail) error {
+	if old.format >= legacy.Format7 && !old.isClosed() {
+		return fmt.Errorf("%w: at its checkpoint of block %d, the network was not closed", ErrNotQuiet, old.Head.Now.Height)
+	}
 	documents, err := order.Documents(cfg)
 	if err != nil {
 		return err
@@ -113,13 +116,14 @@ type validators map[record.Validator]bool
 
 // An aftermath is what the log has after the checkpoint. A node that is killed loses what it had lately
 // stored. But nothing is acknowledged or final without a seal, and the shares of every seal are on the log.
-// That holds up to format 6. Later ones also serve seals that were flooded, so an upgrade from those must ask that the network was closed.
+// That holds up to format 6. Format 7 also serves seals that were flooded ahead of the log. So its network must
+// have been closed, where only a vote can end a claim, and no vote may have come for one since the last seal.
 type aftermath struct {
 	*source
 	network  record.Network
 	signers  map[uint64]validators // by height, from the last stored seal on
 	carriers validators            // of what clients sent
-	asked    uint64                // the last block with any such thing
+	asked    uint64                // the last block with any such thing, or with such a vote
 }
 
 func (a *aftermath) read(b order.Block) {
@@ -131,6 +135,9 @@ func (a *aftermath) read(b order.Block) {
 		}
 		if a.callsForSeal(e) {
 			a.carriers[e.From], a.asked = true, b.Height
+		}
+		if e.Votes && a.IsHearing {
+			a.asked = b.Height
 		}
 		for _, height := range e.Heights {
 			if height < a.link.Height || height >= b.Height {
@@ -163,7 +170,7 @@ func (a *aftermath) unstored() string {
 			return unstoredSeal(height)
 		}
 	}
-	if a.format >= legacy.Format5 && a.asked > a.link.Height { // Rules 3 and 4 seal refusals and reads, and the shares may have left.
+	if a.format >= legacy.Format5 && a.asked > a.link.Height { // Rules from 3 on seal refusals and reads, and the shares may have left.
 		return unstoredSeal(a.asked)
 	}
 	if len(a.signers[a.link.Height]) < seal.Threshold(a.epoch.Size()) {

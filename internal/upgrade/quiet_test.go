@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -48,5 +49,30 @@ func TestOnlyANewVoteToOpenSpoilsTheStopOfAClosedNetwork(t *testing.T) {
 	}
 	if old.Votes = []record.OrderBody{vote}; old.callsForSeal(voting) {
 		t.Error("a liar spoils it by voting again")
+	}
+}
+
+// Rules 5 may have served the seal of its result, though no share of that has reached the log.
+func TestAVoteOnAClaimAfterTheLastSealCounts(t *testing.T) {
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	only := new(epoch.Epoch)
+	only.Validators = []epoch.Validator{{Key: key.Public().(ed25519.PublicKey)}}
+	excuse := record.Batch{Height: 19, Records: record.Records{Excuses: []record.Excuse{{Hearing: 1, Trouble: record.NoPages}}}}
+
+	for _, isHearing := range []bool{true, false} { // Otherwise the vote is for a watch's check.
+		old := &source{Checkpoint: &legacy.Checkpoint{IsHearing: isHearing}, format: legacy.Format7, epoch: only, link: record.Link{Height: 14}}
+		old.Head.Closures = 1
+		after := aftermath{source: old, signers: map[uint64]validators{14: {0: true}}, carriers: validators{}}
+		after.read(order.Block{Height: 20, Entries: [][]byte{excuse.Sign(record.Network{}, key)}})
+		if strings.Contains(after.unstored(), "block 20") != isHearing {
+			t.Errorf("with a claim being heard: %v, it says %q", isHearing, after.unstored())
+		}
+	}
+}
+
+func TestANetworkOfRules5MustHaveBeenClosed(t *testing.T) {
+	old := &source{Checkpoint: new(legacy.Checkpoint), format: legacy.Format7}
+	if err := old.checkQuiet(nil, order.Config{}, 0, nil); !errors.Is(err, ErrNotQuiet) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -1,10 +1,12 @@
 package upgrade
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
@@ -59,6 +61,8 @@ type Concern struct {
 	Owed         int64  `json:"owed,omitempty"`        // arrears, which no result will pay any more
 	MayBeOwed    bool   `json:"may_be_owed,omitempty"` // what only a further question under the old rules could work out
 
+	Mended []string `json:"mended,omitempty"` // how this release's rules treat it differently
+
 	// These say how a policy that pays by the incident stands by today's rules, after all its results so far.
 	OwedMore     int64 `json:"owed_more,omitempty"`      // than it has paid; later claims bring that, even repeated ones
 	PaidMore     int64 `json:"paid_more,omitempty"`      // than it owes; that counts against its earlier losses, and its period's limit
@@ -73,56 +77,69 @@ func newReport(old *source) *Report {
 	}
 }
 
-// add takes an entry that the books have just loaded.
-func (r *Report) add(entry stream.Entry, books *accounts.Books) {
-	switch e := entry.(type) {
-	case *stream.Application:
-		r.Applications++
-		if books.Suspended(e.Name) {
-			r.Suspended = append(r.Suspended, e.Name)
-		} else if !e.Dropped {
-			r.Unsuspended = append(r.Unsuspended, e.Name)
-		}
-	case *stream.Template:
-		r.Templates++
-		r.faults[e.Name] = faultOf(e.Source)
-	case *stream.Policy:
-		r.addPolicy(e, books)
-	case *stream.Question:
-		r.addQuestion(e, books)
+// addLoaded takes an entry that the hall has just loaded.
+func (r *Report) addLoaded(entry stream.Entry, h *hall.Hall) {
+	if kept, isQuestion := entry.(*stream.KeptQuestion); !isQuestion {
+		r.add(entry, h.Books())
+	} else if q := h.Look(kept.ID); !q.Limits.Check {
+		r.addQuestion(h.Books(), q.Contract, q.Accepted.IsZero(), q.Outcome() == nil || q.Disputed())
 	}
 }
 
-func (r *Report) addPolicy(p *stream.Policy, books *accounts.Books) {
+func (r *Report) add(entry stream.Entry, books *accounts.Books) {
+	switch e := entry.(type) {
+	case *stream.Policy:
+		policy := books.Peek(e.ID)
+		r.addPolicy(books, policy, Concern{
+			Owed: e.Arrears, MayBeOwed: e.Unsettled,
+			OwedMore: max(policy.Balance(), 0), PaidMore: max(-policy.Balance(), 0), MovedThePast: books.MovedThePast(policy),
+		})
+	case *stream.KeptPolicy:
+		r.addPolicy(books, books.Peek(e.ID), Concern{})
+	case *stream.Question:
+		r.addQuestion(books, e.Contract, e.Status == "pending", e.Standing == 0 || isAppealed(e))
+		if !r.canClose && !books.Held(e.Contract) && r.leastLeft(e) < longestClosure {
+			r.Closing = appendOnce(r.Closing, e.Contract)
+		}
+	}
+}
+
+// addPolicy is given what only the policy's old format can say of it.
+func (r *Report) addPolicy(books *accounts.Books, p *accounts.Contract, c Concern) {
 	r.Policies++
 	if books.Held(p.ID) {
 		r.Quarantined = append(r.Quarantined, p.ID)
 	}
-	policy := books.Peek(p.ID)
-	c := Concern{
-		NeedsMove: books.NeedsMove(policy), Fault: r.faults[p.Template], Owed: p.Arrears, MayBeOwed: p.Unsettled,
-		OwedMore: max(policy.Balance(), 0), PaidMore: max(-policy.Balance(), 0), MovedThePast: books.MovedThePast(policy),
+	if _, known := r.faults[p.Template]; !known {
+		r.faults[p.Template] = faultOf(books.Template(p.Template).Source)
 	}
-	if c != (Concern{}) {
+	c.NeedsMove, c.Fault, c.Mended = books.NeedsMove(p), r.faults[p.Template], noticesFor(books, p)
+	if !reflect.ValueOf(c).IsZero() {
 		c.Policy, c.Owner, c.Template, c.HasClaimants = p.ID, p.Owner, p.Template, p.Holder != nil || len(p.Askers) > 0
 		r.Concerns = append(r.Concerns, c)
 	}
 }
 
-func (r *Report) addQuestion(q *stream.Question, books *accounts.Books) {
-	if q.Status == "pending" {
+func (r *Report) addQuestion(books *accounts.Books, policy string, isPending, isBeingHeard bool) {
+	if isPending {
 		r.Pending++
 	} else {
 		r.Accepted++
 	}
-	if books.Held(q.Contract) {
-		return
+	if isBeingHeard && !books.Held(policy) {
+		r.BeingHeard = appendOnce(r.BeingHeard, policy)
 	}
-	if q.Standing == 0 || isAppealed(q) {
-		r.BeingHeard = appendOnce(r.BeingHeard, q.Contract)
-	}
-	if !r.canClose && r.leastLeft(q) < longestClosure {
-		r.Closing = appendOnce(r.Closing, q.Contract)
+}
+
+// finish follows the last entry.
+func (r *Report) finish(books *accounts.Books) {
+	r.Applications, r.Templates = len(books.Applications()), len(books.Templates())
+	for _, name := range books.Applications() {
+		if _, isEnrolled := books.Application(name); books.Suspended(name) {
+			r.Suspended = append(r.Suspended, name)
+		} else if isEnrolled {
+			r.Unsuspended = append(r.Unsuspended, name)
+		}
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 )
 
 // A source is a copy of the old store, whose checkpoint and shelf have been held to their seal.
-// Every old format keeps the shelf, blocks and a checkpoint's label as today's does, and formats 5 and 6 their history too, so today's code opens those.
+// Every old format keeps the shelf, blocks and a checkpoint's label as today's does, and formats from 5 on their history too, so today's code opens those.
 type source struct {
 	*legacy.Checkpoint
 	format  int
@@ -93,8 +93,14 @@ func (r *Run) read(ctx context.Context, old *source, dir string) error {
 		return err
 	}
 	old.vouched, old.link = label.Proof.Height, record.Link{Height: old.sealed.Height, Root: seal.NewTree(old.sealed.Leaves).Root()}
+	if old.format == legacy.Format7 {
+		return nil
+	}
+	return old.countResults(ctx, r.progress("results read"))
+}
 
-	counted := r.progress("results read")
+// countResults shows the checkpoint every result that came before it.
+func (old *source) countResults(ctx context.Context, counted func()) (err error) {
 	scanErr := old.store.ForClients().After(0, func(result store.Result) bool {
 		var sealed record.Statement
 		err = cmp.Or(ctx.Err(), record.Decode(result.Statement, &sealed))

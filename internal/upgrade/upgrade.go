@@ -27,7 +27,7 @@
 //	quiet.go        checking that the stop was quiet
 //	history.go      from the old database of results to segments
 //	convert.go      from the old checkpoint to the new
-//	report.go       what the operators are told; faults.go knows the examples that were faulty
+//	report.go       what the operators are told; faults.go knows the examples that were faulty, and mended.go the rules that have changed
 //	agree.go        signatures and the seal
 //	certificate.go  the proof of all that
 //	disk.go         the working copy, and putting it in place; links.go keeps it on the right disks

@@ -58,7 +58,9 @@ def hold(net: Network) -> Json:
     until(lambda: "parked" in net.call(path))
     asked["stood"] = net.call(path)
     net.order("suspend", "demo")
-    return {"network": net.info["network"], "public_key": net.info["public_key"], "tokens": book.tokens, "open": book.open}
+    if net.can_close:
+        net.order("close", "network")
+    return {"network": net.info["network"], "public_key": net.info["public_key"], "tokens": book.tokens, "open": book.open, "closed": net.can_close}
 
 
 if __name__ == "__main__":

@@ -67,9 +67,9 @@ class Network:
         assert done.returncode == 0, (args, done.stderr)
         return done.stdout.strip()
 
-    def send(self, path: str, body: Json | None = None, key: str = "", token: str = "", v: int = 0, url: str = "", method: str | None = None) -> tuple[int, Json]:
+    def send(self, path: str, body: Json | str | None = None, key: str = "", token: str = "", v: int = 0, url: str = "", method: str | None = None) -> tuple[int, Json]:
         headers = {"Authorization": "Bearer " + (token or self.info["token"])} | ({"Idempotency-Key": key} if key else {})
-        data = None if body is None else json.dumps(body).encode()
+        data = None if body is None else (body if isinstance(body, str) else json.dumps(body)).encode()
         try:
             with web.open(urllib.request.Request((url or self.info["nodes"][v]["url"]) + path, data, headers, method=method), timeout=60) as reply:
                 return reply.status, json.loads(reply.read() or "{}")
@@ -78,7 +78,7 @@ class Network:
         except OSError:
             return 0, {}
 
-    def call(self, path: str, body: Json | None = None, key: str = "", token: str = "", v: int = 0) -> Json:
+    def call(self, path: str, body: Json | str | None = None, key: str = "", token: str = "", v: int = 0) -> Json:
         code, reply = self.send(path, body, key, token, v)
         assert code // 100 == 2, (path, code, reply)
         return reply

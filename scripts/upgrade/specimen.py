@@ -14,6 +14,7 @@ import tarfile
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from network import Json, Network, each, web
@@ -36,6 +37,8 @@ class Receiver(http.server.BaseHTTPRequestHandler):
 
 class Book:
     """What a network has been given, and what it must still say after an upgrade."""
+
+    slow_window = "75s"
 
     def __init__(self, net: Network) -> None:
         self.net, self.tokens = net, {"demo": net.info["token"], "holder": net.info["claimant_token"]}
@@ -101,7 +104,7 @@ class Book:
         secret = "whsec_" + base64.b64encode(bytes(32)).decode()
         net.call("/v1/webhooks", {"name": "books", "url": f"http://127.0.0.1:{receiver.server_port}/", "types": ["question.final"], "secret": secret})
 
-        self.publish("slow", "port_closure", more="appeal_window: 75s")
+        self.publish("slow", "port_closure", more=f"appeal_window: {self.slow_window}")
         self.publish("lasting", "port_closure", more="appeal_window: 90d")
         if not self.has_moves:
             self.publish("deductible", "port_closure", (STOCK_PAY, "math.greatest(award - params.cover / 25, 0)"))
@@ -178,7 +181,10 @@ class Book:
         """Leaves a policy whose first loss has gone to its aggregate deductible, and half of its second."""
         counted = ("\nstate:\n", "\nstate:\n  losses: {type: int, initial: 0}\n")
         settled = ("settle:\n  state:\n", f"settle:\n  pay: {AGGREGATE}\n  state:\n    losses: state.losses + award\n")
-        self.publish("aggregate", "port_closure", counted, settled)
+        if self.net.rules < 5:
+            self.publish("aggregate", "port_closure", counted, settled)
+        else:
+            self.publish("aggregate", "port_closure", more='deductible: "150"')
         self.insure("aggregate", "aggregate", params={"place": "brill"})
         for storm in "storm1", "storm2":
             self.ask("aggregate", f"aggregate-{storm}", "final", args={"incident": storm})
@@ -223,16 +229,15 @@ class Book:
         }
 
 
-def keep_little_log(net: Network) -> None:
-    net.stop(0)
-    settings = net.home(0) / "settings.json"
-    settings.write_text(json.dumps(json.loads(settings.read_text()) | {"keep_log": "1s"}))
-    net.start(0)
+def keep_little_log(net: Network, v: int = 0) -> None:
+    net.stop(v)
+    (net.home(v) / "settings.json").write_text(json.dumps(net.settings(v) | {"keep_log": "1s"}))
+    net.start(v)
 
 
-def fill(net: Network) -> Json:
+def fill(book: Book) -> Json:
+    net = book.net
     keep_little_log(net)
-    book = Book(net)
     book.set_up()
     book.claim()
     if book.has_moves:
@@ -248,10 +253,12 @@ def fill(net: Network) -> Json:
     return told | {"closed": net.can_close}
 
 
-def save(net: Network, told: Json, file: str) -> None:
+def save(net: Network, told: Json, file: str, more: Callable[[], list[str]] = list) -> None:
+    """Once the nodes have stopped, more may name other files of the network's folder to be saved."""
     (net.folder / "book.json").write_text(json.dumps(told))
-    net.stop(0)  # which empties the log's write-ahead files
-    net.start(0)
+    for v in net.up:
+        net.stop(v)  # which empties the log's write-ahead files
+        net.start(v)
     net.await_checkpoint()
     each(net.stop, net.up)
 
@@ -260,7 +267,7 @@ def save(net: Network, told: Json, file: str) -> None:
         return None if re.fullmatch(r"node./([a-z]+\.log|lock|control.json|changes|signed|grounds)|node[123]/data/(store|log)", entry.name) else entry
 
     with tarfile.open(file, "w:gz") as archive:
-        for name in "book.json", "node0", "node1", "node2", "node3":
+        for name in "book.json", "node0", "node1", "node2", "node3", *more():
             archive.add(net.folder / name, name, filter=anonymous)
         if told.get("closed"):
             return
@@ -275,6 +282,6 @@ if __name__ == "__main__":
         network = Network(Path(folder))
         try:
             network.open(sys.argv[1])
-            save(network, fill(network), sys.argv[2])
+            save(network, fill(Book(network)), sys.argv[2])
         finally:
             network.close()

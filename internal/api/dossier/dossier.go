@@ -23,7 +23,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
-	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 )
 
 const format = "tallyhall-dossier/2"
@@ -40,8 +39,8 @@ type Dossier struct {
 
 	EncodedHearings []byte `json:"encoded_hearings,omitempty" doc:"The hearings that those bytes name by their digests, joined."`
 
-	older bool
-	rules int // under which its question ended
+	older, isRecounted bool
+	rules              int // under which its question ended
 }
 
 // Older reports whether a dossier that has been verified has rounds that were counted under rules that are gone, and so rest on its seal alone.
@@ -102,7 +101,7 @@ func Verify(verifier *client.Verifier, file []byte) (*Dossier, error) {
 	if err != nil {
 		return nil, err
 	}
-	if sealed.rules < recountableFrom {
+	if !sealed.isRecounted {
 		again, _ = withoutRulings(again, sealed.rules) // It has just been encoded.
 		file, err = withoutRulings(file, sealed.rules)
 	}
@@ -136,12 +135,7 @@ func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
 		return nil, err
 	}
 	seed := func(height uint64) (record.Digest, bool) { return seeds[height], seeds[height] != record.Digest{} }
-	older, known := rules < recountableFrom, certificate.Context{Case: asked, Roster: d.RosterOf, Seal: seed}
-	if older {
-		err = cmp.Or(certificate.VerifySeats(checkable, known, legacy.Commitment6), checkOlderPayment(d.Whole(), q, rules, asked))
-	} else {
-		err = certificate.Verify(q, known)
-	}
+	isRecounted, err := check(d.Whole(), q, rules, checkable, certificate.Context{Case: asked, Roster: d.RosterOf, Seal: seed})
 	if err != nil {
 		return nil, fmt.Errorf("the network sealed a record that breaks its own rules: %w", err)
 	}
@@ -151,8 +145,8 @@ func (d *Dossier) remake(verifier *client.Verifier) (*Dossier, error) {
 			return nil, fmt.Errorf("the transcript %.32s is not what a seat gave", t.Digest)
 		}
 	}
-	sealed.rules = rules
-	sealed.older = older || slices.ContainsFunc(q.Rounds, func(r certificate.Round) bool { return r.Carried })
+	sealed.rules, sealed.isRecounted = rules, isRecounted
+	sealed.older = !isRecounted || slices.ContainsFunc(q.Rounds, func(r certificate.Round) bool { return r.Carried })
 	return sealed, nil
 }
 

@@ -40,6 +40,19 @@ func decode(encoded []byte) (q *certificate.Question, rules int, checkable []cer
 	return certificate.Carry(was), votesReadableFrom - 1, nil, nil
 }
 
+// check works a record out again, as far as today's rules can. One of rules 5 is counted again unless a rule that has been
+// mended since would count it otherwise. Its result is final all the same, so its draws and commitments are then enough.
+func check(encoded []byte, q *certificate.Question, rules int, checkable []certificate.Round, c certificate.Context) (isRecounted bool, _ error) {
+	if rules < recountableFrom {
+		return false, cmp.Or(certificate.VerifySeats(checkable, c, legacy.Commitment6), checkOlderPayment(encoded, q, rules, c.Case))
+	}
+	err := certificate.Verify(q, c)
+	if err == nil || rules == record.Rules {
+		return true, err
+	}
+	return false, q.VerifyOwnSeats(c)
+}
+
 // checkOlderPayment holds a final record of rules 4 to the payment that those rules gave.
 func checkOlderPayment(encoded []byte, q *certificate.Question, rules int, asked *contract.Case) error {
 	if rules != paidByIncidentsUnder || q.Status != certificate.Final {
@@ -57,7 +70,7 @@ func checkOlderPayment(encoded []byte, q *certificate.Question, rules int, asked
 	return legacy.CheckPayment6(encoded, ruling.Award, legacy.PayTerms{Once: t.Sole(), Stateful: t.PayReadsState(), Deducts: deducts, Pay: pay})
 }
 
-// recountableFrom is the first version of the rules whose records have today's layout, and are counted again.
+// recountableFrom is the first version of the rules whose records have today's layout, and can be counted again.
 const recountableFrom = 5
 
 // paidByIncidentsUnder is the version of the rules whose records have a basis, and no ledger.

@@ -21,7 +21,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
+	"github.com/tallyhall/tallyhall/internal/upgrade/layout"
 )
 
 const (
@@ -266,7 +266,7 @@ var scanners = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, 8*max
 // decode returns nil for an entry that has been destroyed, or damaged.
 func decode(stored []byte) *Entry {
 	var e Entry
-	if crc32.ChecksumIEEE(stored[headerSize:]) != binary.BigEndian.Uint32(stored[4:]) || legacy.Decode(stored[headerSize:], &e) != nil {
+	if crc32.ChecksumIEEE(stored[headerSize:]) != binary.BigEndian.Uint32(stored[4:]) || layout.Decode(stored[headerSize:], &e) != nil {
 		return nil
 	}
 	return &e

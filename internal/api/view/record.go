@@ -59,12 +59,12 @@ func round(r *certificate.Round, c *contract.Case, against *contract.Ruled, brie
 	shown := client.Round{Appeal: r.Appeal, Hearing: hearing(h, r.Count), Upholds: passed && r.Count.Upholds, Decided: moment(r.Decided)}
 	if r.Carried {
 		hideLostVotes(&shown.Hearing, h)
-		cutCommitments(&shown.Hearing)
+		cutCommitments(&shown.Hearing, h)
 	}
 	for _, w := range r.Wordings {
 		wording := hearing(w.Hearing, w.Count)
 		if r.Carried {
-			cutCommitments(&wording)
+			cutCommitments(&wording, w.Hearing)
 		}
 		for _, author := range w.Hearing.Offered {
 			if author != certificate.OldText {
@@ -170,11 +170,15 @@ func hideLostVotes(h *client.Hearing, carried *certificate.Hearing) {
 	}
 }
 
-// cutCommitments is for a hearing of earlier rules, whose commitments had 16 bytes.
-func cutCommitments(h *client.Hearing) {
+// cutCommitments leaves a hearing from before rules 5 the 16 bytes that its commitments had.
+func cutCommitments(h *client.Hearing, carried *certificate.Hearing) {
+	const had = 16
+	if slices.ContainsFunc(carried.Seats, func(s certificate.Seat) bool { return slices.Max(s.Commitment[had:]) != 0 }) {
+		return
+	}
 	for i := range h.Seats {
 		seat := &h.Seats[i]
-		seat.Commitment = seat.Commitment[:min(len(seat.Commitment), hex.EncodedLen(16))]
+		seat.Commitment = seat.Commitment[:min(len(seat.Commitment), hex.EncodedLen(had))]
 	}
 }
 

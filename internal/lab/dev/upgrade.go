@@ -21,6 +21,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/upgrade"
+	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 )
 
 const (
@@ -151,6 +152,11 @@ func (o *operators) runToCheckpoint(ctx context.Context, report *upgrade.Report)
 		}
 		return nil
 	}
+	if o.mustClose() { // An earlier try may have closed it, and the old program would then wait to publish its examples.
+		if err := await(func() bool { return give(ctx, o.Cluster, o.UpgradeFrom, order{record.Reopen, record.WholeNetwork}) == nil }); err != nil {
+			return err
+		}
+	}
 	if err := await(func() bool { return !changedAt(filepath.Join(stage, File)).IsZero() }); err != nil {
 		return err
 	}
@@ -163,6 +169,12 @@ func (o *operators) runToCheckpoint(ctx context.Context, report *upgrade.Report)
 			return !hasCheckpointSince(n, since)
 		})
 	})
+}
+
+// mustClose reports whether the old program's stop is quiet only in a closed network.
+func (o *operators) mustClose() bool {
+	format, _ := home.FormatOf(o.Nodes[0].Home.Data()) // The dry run has read it.
+	return format >= legacy.Format7
 }
 
 // killNodes gives them no chance to stop by themselves: a busy node of rules 3 may then take its own store for damaged.
@@ -189,7 +201,7 @@ func changedAt(path string) (at time.Time) {
 	return at
 }
 
-// quieten suspends every application, and quarantines what the report names. It leaves alone an order that is in force already.
+// quieten suspends every application, quarantines what the report names, and closes the network if it must. It leaves alone an order that is in force already.
 func (o *operators) quieten(ctx context.Context, report *upgrade.Report) error {
 	admin, err := client.New(client.Config{Nodes: o.URLs(), App: o.App.Name, Key: o.App.Key, Network: o.Network.String(), PublicKey: o.Genesis.Seal.Key.String()})
 	if err != nil {
@@ -207,6 +219,9 @@ func (o *operators) quieten(ctx context.Context, report *upgrade.Report) error {
 	}
 	for _, policy := range report.BeingHeard {
 		wanted = append(wanted, order{record.Quarantine, policy})
+	}
+	if o.mustClose() {
+		wanted = append(wanted, order{record.Close, record.WholeNetwork})
 	}
 	type listed struct {
 		order
@@ -244,8 +259,8 @@ func undoOrders(ctx context.Context, c *cluster.Cluster) error {
 	if err != nil || given == nil {
 		return err
 	}
-	undoing := map[record.OrderAction]record.OrderAction{record.Suspend: record.Resume, record.Quarantine: record.Release}
-	for _, was := range given {
+	undoing := map[record.OrderAction]record.OrderAction{record.Suspend: record.Resume, record.Quarantine: record.Release, record.Close: record.Reopen}
+	for _, was := range slices.Backward(given) { // A closed network takes no other order.
 		if err := give(ctx, c, c.Nodes[0].Command[0], order{undoing[was.Action], was.Target}); err != nil {
 			return err
 		}

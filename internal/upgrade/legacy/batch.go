@@ -32,10 +32,14 @@ type Entry struct {
 	Heights  []uint64 // whose seals it signs
 	Requests []record.Request
 	Reads    bool // it asks for a proof of how things stand
+	Votes    bool // it has some that could end a hearing. Only format 7 says
 }
 
 // ReadEntry returns the zero Entry for a false one.
 func ReadEntry(format int, entry []byte, network record.Network, keys []ed25519.PublicKey) (e Entry) {
+	if format == Format7 {
+		return readEntry7(entry, network, keys)
+	}
 	u := &unpacker{rest: entry}
 	u.take(ed25519.SignatureSize)
 	version, sender, height, flags := u.byte(), u.number(), u.number(), u.byte()

@@ -65,7 +65,7 @@ func (c *Checkpoint) read5(content *sequence) {
 		c.tallies[t.ID] = t
 	}
 	hearings := map[record.Digest]*hearing5{} // Each comes only after the first record that names it.
-	for range c.readKernel(content) {
+	for range c.readKernel(content).Questions {
 		var q openRecord = new(openQuestion5)
 		if c.format == Format6 {
 			q = new(openQuestion6)

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/tallyhall/tallyhall/internal/upgrade/layout"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
@@ -16,15 +17,15 @@ func TestTheLayoutsOfFormat6AreThoseOfItsRelease(t *testing.T) {
 		"contract": new(contract6), "event": new(event6), "member": new(member6), "subject": new(subject6), "watch": new(watch5),
 		"question": new(openQuestion6), "recalled": new(stream.Recalled), "verdict": new(stream.Verdict),
 	}
-	for name, layout := range layouts {
+	for name, into := range layouts {
 		sample, err := os.ReadFile("testdata/format6/" + name + ".cbor")
 		if err == nil {
-			err = Decode(sample, layout)
+			err = layout.Decode(sample, into)
 		}
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
-		checkFilled(t, name, "", reflect.ValueOf(layout))
+		checkFilled(t, name, "", reflect.ValueOf(into))
 	}
 }
 

@@ -1,8 +1,8 @@
 // Package legacy reads what earlier releases stored: a checkpoint with its shelf, vote records, and the log's entries.
 //
 // Its types are the layouts of those releases, and never change. A name that ends in 5 or 6 began with that format, and the others with format 4.
-// A later format shares each layout that it left alone, or only added fields to: see [Decode].
-// Format 1 has those without some fields, but for what format1.go says.
+// A later format shares each layout that it left alone, or only added fields to: see [layout.Decode].
+// Format 1 has those without some fields, but for what format1.go says. Format 7 is mostly passed on unread: see format7.go.
 // A struct that was encoded by name lists only the fields that are wanted.
 package legacy
 
@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/shelving"
+	"github.com/tallyhall/tallyhall/internal/upgrade/layout"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
@@ -24,10 +25,11 @@ const (
 	Format4 = 4 // of rules 2
 	Format5 = 5 // of rules 3
 	Format6 = 6 // of rules 4
+	Format7 = 7 // of rules 5
 )
 
 // Formats lists them, oldest first.
-var Formats = []int{Format1, Format4, Format5, Format6}
+var Formats = []int{Format1, Format4, Format5, Format6, Format7}
 
 // skipped stands for a field that a stream has no use for.
 type skipped struct{}
@@ -50,16 +52,17 @@ type (
 	books struct {
 		State struct {
 			Accounts  map[string]*stream.Application
-			Emergency struct {
-				Applications, Contracts, Network map[string]uint64
-				Votes                            []record.OrderBody
-			}
-			Reported map[record.Validator]record.Tokens
-			Retired  map[string]bool
+			Emergency emergency
+			Reported  map[record.Validator]record.Tokens
+			Retired   map[string]bool
 		}
 		Templates       int
 		Contracts       int // only in format 4
 		Shelved, Recent int // from format 5 on
+	}
+	emergency struct {
+		Applications, Contracts, Network map[string]uint64
+		Votes                            []record.OrderBody
 	}
 	row struct {
 		_          struct{} `cbor:",toarray"`
@@ -73,7 +76,7 @@ type (
 			Rosters     []stream.Roster
 			Keyed       []uint64
 			LastHearing record.HearingID
-			Census      struct{ Pending, Accepted int }
+			Census      struct{ Pending, Accepted, Checks int }
 		}
 		Questions, Hearings int
 	}
@@ -94,6 +97,9 @@ type Checkpoint struct {
 	Head  stream.Head
 	Votes []record.OrderBody // for emergency orders that have too few yet
 
+	// IsHearing is set if it has a claim whose hearing is under way, and not parked. Only format 7 says.
+	IsHearing bool
+
 	format    int
 	shelf     shelving.Shelf
 	accounts  map[string]*stream.Application
@@ -106,6 +112,9 @@ type Checkpoint struct {
 	results   map[string][]stream.Result // by policy
 	notices   map[string]uint64          // that it needs a move, which rules 3 counted among its questions
 	counts    counts1
+
+	inMemory []placed7                   // the questions of format 7 that are not on the shelf,
+	seen     map[record.HearingID][]byte // and the [stream.KeptQuestion.Seen] of such hearings
 }
 
 // A version is one of a policy's terms, from 1.
@@ -120,9 +129,12 @@ func Open(format int, content []byte, shelf shelving.Shelf) (*Checkpoint, error)
 	c.counts = counts1{}
 	c.results, c.notices = map[string][]stream.Result{}, map[string]uint64{}
 	parts := &sequence{rest: content}
-	if format >= Format5 {
+	switch {
+	case format == Format7:
+		c.read7(parts)
+	case format >= Format5:
 		c.read5(parts)
-	} else {
+	default:
 		c.read(parts)
 	}
 	if parts.err != nil {
@@ -137,14 +149,17 @@ type sequence struct {
 	err  error
 }
 
-func (s *sequence) next(v any) {
+// next also returns the encoding.
+func (s *sequence) next(v any) (encoded []byte) {
 	whole := s.rest
 	if s.err == nil {
 		s.rest, s.err = record.DecodeFirst(whole, new(skipped))
 	}
 	if s.err == nil {
-		s.err = Decode(whole[:len(whole)-len(s.rest)], v)
+		encoded = whole[:len(whole)-len(s.rest)]
+		s.err = layout.Decode(encoded, v)
 	}
+	return encoded
 }
 
 func (c *Checkpoint) read(content *sequence) {
@@ -155,7 +170,7 @@ func (c *Checkpoint) read(content *sequence) {
 	for i := range c.contracts {
 		content.next(&c.contracts[i])
 	}
-	for range c.readKernel(content) {
+	for range c.readKernel(content).Questions {
 		q := new(openQuestion)
 		content.next(q)
 		c.hold(content, q)
@@ -165,8 +180,7 @@ func (c *Checkpoint) read(content *sequence) {
 func (c *Checkpoint) readBooks(content *sequence) (b books) {
 	content.next(&b)
 	c.accounts, c.Head.Spent = b.State.Accounts, b.State.Reported
-	c.Head.Suspensions, c.Head.Quarantines = b.State.Emergency.Applications, b.State.Emergency.Contracts
-	c.Head.Closures, c.Votes = b.State.Emergency.Network["network"], b.State.Emergency.Votes
+	c.noteOrders(b.State.Emergency)
 	for range b.Templates {
 		var t struct {
 			Name, Owner string
@@ -178,15 +192,20 @@ func (c *Checkpoint) readBooks(content *sequence) (b books) {
 	return b
 }
 
-// readKernel returns how many questions follow.
-func (c *Checkpoint) readKernel(content *sequence) int {
-	var k kernel
+func (c *Checkpoint) noteOrders(e emergency) {
+	c.Head.Suspensions, c.Head.Quarantines, c.Head.Closures, c.Votes = e.Applications, e.Contracts, e.Network["network"], e.Votes
+}
+
+func (c *Checkpoint) readKernel(content *sequence) (k kernel) {
 	content.next(&k)
 	h, is := &c.Head, &k.State
 	h.Elapsed = stream.Elapsed{Clock: time.Duration(is.Elapsed[0]), Spanned: is.Elapsed[1], Sealed: is.Elapsed[2]}
 	h.Now, h.Rosters, h.Keyed, h.LastHearing = is.Now, is.Rosters, is.Keyed, is.LastHearing
 	c.open = is.Census.Pending + is.Census.Accepted
-	return k.Questions
+	if c.format == Format7 {
+		c.open += is.Census.Checks
+	}
+	return k
 }
 
 // A storedQuestion is an open one, in any format.
@@ -211,7 +230,7 @@ func (c *Checkpoint) hold(content *sequence, stored storedQuestion) {
 	}
 }
 
-// Count must be given every result before [Checkpoint.Stream]. Only they say which losses a policy has had, and what each was paid.
+// Count must be given every result before [Checkpoint.Stream], up to format 6. Only they say which losses a policy has had, and what each was paid.
 func (c *Checkpoint) Count(r *record.Result) {
 	if c.format == Format1 {
 		c.counts.of(r.Contract).asked++
@@ -232,16 +251,28 @@ func (c *Checkpoint) Count(r *record.Result) {
 // Stream gives every entry to take, and stops at its error. It fails unless it has found as many open questions as the checkpoint counts.
 func (c *Checkpoint) Stream(take func(stream.Entry) error) error {
 	s := &streaming{Checkpoint: c, take: take}
-	if c.format == Format1 {
+	if c.format == Format7 {
+		s.stream7()
+	} else {
+		s.streamPlainly()
+	}
+	if s.err == nil && s.found != c.open {
+		return fmt.Errorf("the checkpoint counts %d open questions, and %d were found", c.open, s.found)
+	}
+	return s.err
+}
+
+func (s *streaming) streamPlainly() {
+	if s.format == Format1 {
 		s.eachOpen(s.count)
 	}
-	for _, name := range slices.Sorted(maps.Keys(c.accounts)) {
-		s.give(c.accounts[name])
+	for _, name := range slices.Sorted(maps.Keys(s.accounts)) {
+		s.give(s.accounts[name])
 	}
-	for i := range c.templates {
-		s.give(&c.templates[i])
+	for i := range s.templates {
+		s.give(&s.templates[i])
 	}
-	for _, r := range c.contracts {
+	for _, r := range s.contracts {
 		s.givePolicy(string(r.Key), r.Value)
 	}
 	s.scan("ac", func(id, value []byte) { s.givePolicy(string(id[:len(id)-1]), value) })
@@ -253,10 +284,6 @@ func (c *Checkpoint) Stream(take func(stream.Entry) error) error {
 	for kind, table := range noteTables {
 		s.scan(table, func(key, value []byte) { s.give(&stream.Note{Kind: stream.NoteKind(kind), Key: key, Value: value}) })
 	}
-	if s.err == nil && s.found != c.open {
-		return fmt.Errorf("the checkpoint counts %d open questions, and %d were found", c.open, s.found)
-	}
-	return s.err
 }
 
 var noteTables = [...]string{
@@ -290,7 +317,7 @@ func (s *streaming) scan(prefix string, visit func(key, value []byte)) {
 func decode[T any](s *streaming, value []byte) *T {
 	decoded := new(T)
 	if s.err == nil && value != nil {
-		s.err = Decode(value, decoded)
+		s.err = layout.Decode(value, decoded)
 	}
 	return decoded
 }

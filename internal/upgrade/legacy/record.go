@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/upgrade/layout"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
@@ -136,7 +137,7 @@ var (
 // Record reads a vote record of version 1 or 2 of the rules.
 func Record(encoded []byte) (*stream.Question, error) {
 	var q question
-	if err := Decode(encoded, &q); err != nil {
+	if err := layout.Decode(encoded, &q); err != nil {
 		return nil, err
 	}
 	return q.plain()

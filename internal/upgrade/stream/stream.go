@@ -12,6 +12,8 @@
 // checks and hearings under way are left out. Results are not in it whole: their seals cover
 // their bytes, so the store keeps them as they are.
 //
+// The stream of the latest released format has other entries: see kept.go.
+//
 // Times are in Unix milliseconds, but for an incident's, which are in seconds. A [time.Duration] that names a moment is on the hall's clock.
 package stream
 
@@ -23,7 +25,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/spending"
 )
 
-// An Entry is an *[Application], *[Template], *[Policy], *[Question], *[Sweep], *[LookBack], *[Refusal], *[Untaken] or *[Note].
+// An Entry is an *[Application], *[Template], *[Policy], *[Question], *[Sweep], *[LookBack], *[Refusal], *[Untaken] or *[Note];
+// or else a *[KeptRow], *[KeptPolicy] or *[KeptQuestion].
 type Entry any
 
 // A Head says where a network stood.
@@ -44,6 +47,8 @@ type Head struct {
 	// The emergency orders so far on each application and policy. An odd number means that one is in force.
 	Suspensions, Quarantines map[string]uint64
 	Closures                 uint64 // the same, for the orders that close and open the whole network
+
+	Kept *KeptBooks // nil if the book is in plain terms
 }
 
 // A Moment is a place on the log. The zero Moment means "not yet".
