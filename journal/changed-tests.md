@@ -90,3 +90,10 @@ One run of the outside check on the cure broke no promise. It had four validator
 
 `TestNeitherANodeNorARestoreGuessesAtAFormat` required `restore` to refuse the format just before today's. That is now format 7, whose backups must restore.
 The test names format 6 in its place, which is the format that it named at the release of rules 5. `TestABackupOfFormat7IsRestoredButNotRun` checks that a node still refuses to start on format 7.
+## The strict reader
+
+Nobody else has checked these yet.
+
+- `TestStalledReadersCannotFillANodesMemory` and `TestStalledStrangersShareOneBoundOfBytes` made their args large by repeating a member 571 times, which is now [refused](one-meaning.md). They use a text instead, and have 8,003 bytes where they had 7,995. Their limits are unchanged.
+- `TestEveryRouteServesItsOwnCallersAndNoOthers` let a key with only `manage` choose keepers. It now expects that to take `read` too ([WIRE13](bugs/WIRE13-a-blind-key-adds-a-reader.md)).
+- `TestNothingGoesUnread` read `slots` into a field named `Slots`. The field now has that tag.
