@@ -90,6 +90,7 @@ One run of the outside check on the cure broke no promise. It had four validator
 
 Nobody else has checked these yet.
 
-- `TestStalledReadersCannotFillANodesMemory` and `TestStalledStrangersShareOneBoundOfBytes` made their args large by repeating a member 571 times, which is now [refused](one-meaning.md). They use a text instead, and have 8,003 bytes where they had 7,995. Their limits are unchanged.
+- `TestStalledReadersCannotFillANodesMemory` and `TestStalledStrangersShareOneBoundOfBytes` made their args large by repeating a member 571 times, which is now [refused](one-meaning.md). They use a long number instead, and have 8,003 bytes where they had 7,995. Their limits are unchanged.
 - `TestEveryRouteServesItsOwnCallersAndNoOthers` let a key with only `manage` choose keepers. It now expects that to take `read` too ([WIRE13](bugs/WIRE13-a-blind-key-adds-a-reader.md)).
+- The API tests' stand-in for a node woke every stream whenever it was asked whether it was level, though it had no new block. A stranger's stream now asks that too, and so spun in virtual time. The stand-in now wakes none then.
 - `TestNothingGoesUnread` read `slots` into a field named `Slots`. The field now has that tag.

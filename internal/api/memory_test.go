@@ -57,11 +57,11 @@ func (n *network) listen(secure bool) string {
 }
 
 // fatArgs have 8,003 bytes, which is nearly all that a claim may.
-var fatArgs = `{"note":"` + strings.Repeat(`\u0061`, 1332) + `"}`
+var fatArgs = `{"note":1.` + strings.Repeat("0", 7992) + `}`
 
 // roomyContract makes a public policy that takes those.
 func (n *network) roomyContract(id string) {
-	roomy := strings.NewReplacer("name: port_closure", "name: roomy", "\nargs:", "\nargs:\n  note: {type: text, max: 2000, default: none}").Replace(string(template))
+	roomy := strings.NewReplacer("name: port_closure", "name: roomy", "\nargs:", "\nargs:\n  note: {type: number, min: 0, max: 9, default: 0}").Replace(string(template))
 	_, err := n.client().Publish(n.t.Context(), []byte(roomy))
 	check(n.t, err)
 	check(n.t, n.client().Create(n.t.Context(), "roomy", client.Policy{ID: id, Params: []byte(kessa), Cover: always, Public: true}))
