@@ -99,7 +99,7 @@ func (h *Hall) Apply(block Block) Effects {
 	}
 	h.clock.Stopped = h.books.IsClosed()
 	now := h.clock.tick(block)
-	h.kernel.Begin(now)
+	h.kernel.Begin(now, h.clock.forThrottle(now.Clock-h.Now().Clock))
 	if block.Change != nil {
 		h.change(block.Change)
 	}
