@@ -31,7 +31,7 @@ type Throttle struct {
 	_        struct{}      `cbor:",toarray"`
 	Credit   time.Duration // from its share of the time
 	Unsealed []done        // oldest first
-	Withheld int           // parts of the room
+	Withheld int           `since:"8"` // parts of the room
 }
 
 type done struct {
