@@ -98,3 +98,10 @@ Nobody else has checked these yet.
 - `TestEveryRouteServesItsOwnCallersAndNoOthers` let a key with only `manage` choose keepers. It now expects that to take `read` too ([WIRE13](bugs/WIRE13-a-blind-key-adds-a-reader.md)).
 - The API tests' stand-in for a node woke every stream whenever it was asked whether it was level, though it had no new block. A stranger's stream now asks that too, and so spun in virtual time. The stand-in now wakes none then.
 - `TestNothingGoesUnread` read `slots` into a field named `Slots`. The field now has that tag.
+
+## The cure of PRESS16
+
+Two cases pinned the dropping of a word after a number, in a field with no unit. Nobody else has checked these changes.
+
+- `TestQuantities` read "4,000 or more people" with no unit. It now reads that under the unit `people`, reads "4,000 or more" with none, and refuses "4 or more lakh".
+- `TestAFigureThatLosesItsBoundOrMultiplierIsAskedForOnceMore` gave "1200 minutes" for a figure that had lost its bound. It now gives "1,200".

@@ -18,8 +18,7 @@ func (t *Template) Zoned() bool { return t.zone >= 0 && t.beginningKind() == dat
 // DayOverAt returns when every day is over that has begun by a moment, if a model reads the policy's incidents as times:
 // a page may give only their day. Under any other terms it returns that moment.
 func (t *Terms) DayOverAt(moment time.Time) time.Time {
-	readByModel := slices.ContainsFunc(t.template.sources, func(g *sourceGroup) bool { return g.mapping == nil })
-	if t.template.beginningKind() != timeKind || !readByModel {
+	if t.template.beginningKind() != timeKind || !t.template.ReadsByModel() {
 		return moment
 	}
 	return dateOf(moment.UTC().Add(furthestEast)).Add(day - furthestWest)

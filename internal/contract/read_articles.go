@@ -102,10 +102,8 @@ func (a *Articles) holdPeriod(p AskedPeriod) {
 	}
 }
 
-// Widened reports whether a question's period has made the dates wider than its template gives them.
-func (a *Articles) Widened() bool {
-	return a != nil && (a.From.Before(a.declared[0]) || a.Until.After(a.declared[1]))
-}
+// FindsArticlesOfPeriod reports whether a template has both a period and articles, whose dates then hold that period.
+func (t *Template) FindsArticlesOfPeriod() bool { return t.articles != nil && t.asks.from != nil }
 
 func (r *articleRules) untilIn(s *scope) (time.Time, error) {
 	until, err := r.until.evalTime(s)

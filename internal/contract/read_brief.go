@@ -89,6 +89,11 @@ func (b Brief) Site(i int) string { return b.readings[i].site }
 // Mapped reports whether source i is answered by [Case.Map], and not by a model.
 func (b Brief) Mapped(i int) bool { return b.readings[i].group.mapping != nil }
 
+// ReadsByModel reports whether a model reads any of a template's sources.
+func (t *Template) ReadsByModel() bool {
+	return slices.ContainsFunc(t.sources, func(g *sourceGroup) bool { return g.mapping == nil })
+}
+
 // A sourceGroup is some sources that are read in one way.
 type sourceGroup struct {
 	addresses *program

@@ -140,7 +140,7 @@ func TestALearnedFieldIsDroppedThoughItsRejectionNamesNone(t *testing.T) {
 			io.WriteString(w, `{"choices":[{"message":{"content":"pong"}}],"usage":{`+usage+`}}`)
 		}))
 		f.MaxTokens = 500
-		expectPongs(t, f, 5, 6)
+		expectPongs(t, f, 5, map[string]int32{cacheOptions: 6, oldLimit: 9}[field]) // Each reply that is over the limit is a reason to try again.
 	}
 }
 

@@ -9,7 +9,20 @@ type mending struct {
 }
 
 // mended has a line for each. CHANGELOG.md says the same at more length.
-var mended = []mending{}
+var mended = []mending{
+	{
+		func(b *accounts.Books, p *accounts.Contract) bool {
+			return b.Template(p.Template).Parsed().ReadsByModel()
+		},
+		"These have pages read by a model. An hour with no zone, a rewritten article or a list that may have lost a report can now leave a claim unresolved that was paid or denied",
+	},
+	{
+		func(b *accounts.Books, p *accounts.Contract) bool {
+			return b.Template(p.Template).Parsed().FindsArticlesOfPeriod()
+		},
+		"These now have articles read from all of their period. East of UTC, the reports of its first hours were skipped, so check any that closed on No",
+	},
+}
 
 func noticesFor(books *accounts.Books, policy *accounts.Contract) (notices []string) {
 	for _, m := range mended {

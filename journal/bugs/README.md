@@ -1044,3 +1044,18 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [READY1](READY1-a-ready-node-lost-what-it-had-fetched.md): a node that had become ready lost the history that it had just fetched
 - [HELM3](HELM3-a-restore-left-out-the-lost-file.md): `restore` said "Restored", and left out the file that was lost
 - [HELM7](HELM7-a-full-disk-jammed-keys-encrypt.md): after one full disk, `keys encrypt` and `keys decrypt` never worked again
+- [PRESS1](PRESS1-an-updated-article-had-its-first-day.md): an updated article was dated by its first day
+- [PRESS2](PRESS2-an-hour-with-no-zone-was-utc.md): an hour with no zone was taken for UTC
+- [PRESS4](PRESS4-a-feeds-time-of-change-was-dropped.md): a feed's time of change was dropped
+- [PRESS5](PRESS5-a-rewritten-preview-was-silence.md): a preview that was rewritten as the report counted as silence
+- [PRESS6](PRESS6-an-eastern-markets-first-hours.md): a market east of UTC skipped the reports of its first hours
+- [PRESS7](PRESS7-a-rolled-sitemap-with-an-old-entry.md): one old entry made a rolled sitemap silent
+- [PRESS8](PRESS8-a-link-for-phones-replaced-the-address.md): a sitemap's link for phones replaced each address
+- [PRESS9](PRESS9-a-latin-name-in-a-japanese-headline.md): a Latin name in a Japanese headline was not found
+- [PRESS10](PRESS10-the-note-misstated-the-pages-time.md): the model was told a wrong time of publication
+- [PRESS16](PRESS16-an-unknown-multiplier-was-dropped.md): "nearly 2 mln" was read as nearly 2
+- [PRESS17](PRESS17-a-stale-copy-was-believed.md): a cached copy that said that it was stale was paid on
+- [PRESS18](PRESS18-a-learned-field-locked-a-validator-out.md): a field that a validator added by itself locked it out of its provider
+- [PRESS19](PRESS19-cached-tokens-were-taken-for-a-cut.md): tokens that a gateway counted as cached were taken for a cut prompt
+- [PRESS20](PRESS20-a-smaller-context-went-unseen.md): a cut prompt was believed once the server's context had shrunk
+- [PRESS24](PRESS24-a-429-inside-a-200-was-an-outage.md): a 429 inside a 200 was taken for an outage

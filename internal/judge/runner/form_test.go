@@ -138,7 +138,7 @@ func TestAFigureThatLosesItsBoundOrMultiplierIsAskedForOnceMore(t *testing.T) {
 		{"It was at least 180 minutes late.", `180`, true},
 		{"It cost more than $1.1 billion.", `"$1.1 billion"`, true},
 		{"It cost more than $1.1 billion.", `1100000000`, true},
-		{"It was nearly 1,200 minutes late.", `"1200 minutes"`, true},
+		{"It was nearly 1,200 minutes late.", `"1,200"`, true},
 		{"It has been closed for 20 hours so far.", `20`, true},
 		{"Of that, $850 million was insured.", `850000000`, false},
 		{"Of that, $850 million was insured.", `"850 million"`, false},
