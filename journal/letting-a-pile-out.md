@@ -32,6 +32,9 @@ The 0.4 s that may be ahead of the seals was then over 3 s. Nodes were up to 46 
 
 So the room now shrinks by a quarter in each block whose seal is late, and grows back by 1/128 in each other block. `TestSlowValidatorsKeepUpWithTheLogWhileAPileIsLetOut` plays such validators. The agenda does not use this, because its limits were tuned on large runs that we could not repeat.
 
+With that, on the same overloaded machine, BRIM1's script passed with 43,000 claims. With about 280,000, the node that was furthest on was at most 11 blocks behind the log in samples of the last three minutes, and others were up to 34 further back.
+But the pile shrank by only about 600 a second, so the script ran out of time. Neither run says what a machine with cores to spare does.
+
 ## What is left
 
 - The first burst is not adapted. Validators that take eight times the price fall about 3 s behind once, as a release begins.
