@@ -153,7 +153,9 @@ func (o *operators) runToCheckpoint(ctx context.Context, report *upgrade.Report)
 		return nil
 	}
 	if o.mustClose() { // An earlier try may have closed it, and the old program would then wait to publish its examples.
-		if err := await(func() bool { return give(ctx, o.Cluster, o.UpgradeFrom, order{record.Reopen, record.WholeNetwork}) == nil }); err != nil {
+		if err := await(func() bool {
+			return give(ctx, o.Cluster, o.UpgradeFrom, order{record.Reopen, record.WholeNetwork}) == nil
+		}); err != nil {
 			return err
 		}
 	}
