@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,11 +30,13 @@ func TestAnUpgradeFromRules5KeepsTheBook(t *testing.T) {
 	n.run("restore node3.tar.zst --dir node3", "first run tallyhall upgrade")
 	n.check(os.WriteFile(n.path("node3", home.SettingsFile), settings, 0o600))
 
-	n.trialOfRules5CountsTheBook()
 	n.keepsTheBookAndItsMoves()
 }
 
-func (n *oldNetwork) trialOfRules5CountsTheBook() {
+func TestATrialNamesThePoliciesThatMendedRulesTreatDifferently(t *testing.T) {
+	sideBySide(t)
+	n := unpackSpecimen(t, "rules-5")
+	n.run("upgrade --dry-run --dir node0", "Check their params.\n  rewritten of demo")
 	out, err := n.command("upgrade --dry-run --dir node0 --json").Output()
 	n.check(err)
 	var report upgrade.Report
@@ -41,6 +44,17 @@ func (n *oldNetwork) trialOfRules5CountsTheBook() {
 	needsMove := func(c upgrade.Concern) bool { return c.NeedsMove != "" }
 	if report.NotQuiet != "" || !report.Closed || report.Pending != 2 || report.Accepted != 10 || slices.ContainsFunc(report.Concerns, needsMove) {
 		n.Errorf("the dry run says %s", out)
+	}
+	for words, want := range map[string]string{"Check their params": "[rewritten]"} {
+		var named []string
+		for _, c := range report.Concerns {
+			if slices.ContainsFunc(c.Mended, func(notice string) bool { return strings.Contains(notice, words) }) {
+				named = append(named, c.Policy)
+			}
+		}
+		if fmt.Sprint(named) != want {
+			n.Errorf("the notice with %q names %v", words, named)
+		}
 	}
 }
 

@@ -8,8 +8,13 @@ type mending struct {
 	notice  string // for the policy's owner: a whole sentence about "these" policies, without its full stop
 }
 
-// mended has a line for each. CHANGELOG.md says the same at more length.
-var mended = []mending{}
+// mended has an entry for each. CHANGELOG.md says the same at more length.
+var mended = []mending{
+	{
+		func(_ *accounts.Books, p *accounts.Contract) bool { return len(p.Moves) > 0 && hasClaimants(p) },
+		"These have claimants, and have been moved. A claimant's consent could set the params of a move that had none, and no longer can. Check their params",
+	},
+}
 
 func noticesFor(books *accounts.Books, policy *accounts.Contract) (notices []string) {
 	for _, m := range mended {

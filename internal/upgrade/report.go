@@ -115,10 +115,12 @@ func (r *Report) addPolicy(books *accounts.Books, p *accounts.Contract, c Concer
 	}
 	c.NeedsMove, c.Fault, c.Mended = books.NeedsMove(p), r.faults[p.Template], noticesFor(books, p)
 	if !reflect.ValueOf(c).IsZero() {
-		c.Policy, c.Owner, c.Template, c.HasClaimants = p.ID, p.Owner, p.Template, p.Holder != nil || len(p.Askers) > 0
+		c.Policy, c.Owner, c.Template, c.HasClaimants = p.ID, p.Owner, p.Template, hasClaimants(p)
 		r.Concerns = append(r.Concerns, c)
 	}
 }
+
+func hasClaimants(p *accounts.Contract) bool { return p.Holder != nil || len(p.Askers) > 0 }
 
 func (r *Report) addQuestion(books *accounts.Books, policy string, isPending, isBeingHeard bool) {
 	if isPending {
