@@ -36,3 +36,12 @@ We chose the third. The first two were not built. The counts are the lines of th
 We could have treated records of rules 5 like those of rules 4, whose votes are not counted again. That would have taken a check away from every existing export.
 So `verify` counts such a record by today's rules first. Only if that fails does it fall back on the draws and commitments, and it then says that it did not count again.
 One gap is left. If a later rule changes only how a losing vote is shown, an old export fails, and its owner must export it again. We preferred that to accepting a file in which a seat's answer had been edited.
+
+## What we ran
+
+- The drill under load, from b06ceb11, with four validators on a busy machine of eight cores. It refused a spoiled stop, and converted in 5.7 s though one operator's command was killed. All 1,459 results were alike on all nodes, and each policy was paid once.
+- `tallyhall dev --upgrade-from`, which now closes the network too.
+- The commands of b06ceb11 against the upgraded network. Asking, one-off questions, policies, lists, tokens, audits and `verify` of a result all worked. `explain`, `export` and `verify` of an export refuse a record of rules 6, and the first two try the nodes until their timeout.
+  We could have hidden the version from them. They would then have counted such records by the old rules, and accused an honest network wherever a mended rule matters.
+
+The pin on the layouts failed within minutes of being merged: a change to the pacing had added a field to the books' throttle, which nobody had thought of as stored.
