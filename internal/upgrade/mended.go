@@ -8,7 +8,7 @@ type mending struct {
 	notice  string // for the policy's owner: a whole sentence about "these" policies, without its full stop
 }
 
-// mended has a line for each. CHANGELOG.md says the same at more length.
+// mended has an entry for each. CHANGELOG.md says the same at more length.
 var mended = []mending{
 	{
 		func(b *accounts.Books, p *accounts.Contract) bool {
@@ -21,6 +21,10 @@ var mended = []mending{
 			return b.Template(p.Template).Parsed().FindsArticlesOfPeriod()
 		},
 		"These now have articles read from all of their period. East of UTC, the reports of its first hours were skipped, so check any that closed on No",
+	},
+	{
+		func(_ *accounts.Books, p *accounts.Contract) bool { return len(p.Moves) > 0 && hasClaimants(p) },
+		"These have claimants, and have been moved. A claimant's consent could set the params of a move that had none, and no longer can. Check their params",
 	},
 }
 
