@@ -169,7 +169,8 @@ func TestAPolicyAboveTheHeaderIsNotTakenForATitle(t *testing.T) {
 	header, row, _ := strings.Cut(clean, "\n")
 	for _, above := range []string{
 		row, "A title\n" + row, "#" + row, strings.Replace(row, "25000", "lots", 1),
-		"008,,,http://a.example http://b.example,Bern,5,,,,,\n",
+		"008,,,http://a.example http://b.example,Bern,5,,,,,\n", "008,,,http://a.example http://b.example,Bern,$5,,,,,\n",
+		"008,,,\"http://a.example\nhttp://b.example\",Bern,5,,,,,\n",
 	} {
 		file := above + header + "\n" + strings.Replace(row, "007", "009", 1)
 		if _, err := read(t, file, format{}); err == nil || !strings.Contains(err.Error(), "above the header") {
@@ -191,14 +192,15 @@ func TestAListWithTwoReadingsIsRefused(t *testing.T) {
 		{"tiers", "0 0.5", "", "[0,0.5]"},
 		{"tiers", "1,5 2,5", ",", "[1.5,2.5]"},
 		{"tiers", "1,000 2,500", ".", "[1000,2500]"},
-		{"tiers", "1\u00a0000 2\u00a0500", "", "[1000,2500]"},
+		{"tiers", "100\u00a0200\u00a0300", "", ""},
 		{"words", `[""a,b""]`, "", `["a,b"]`},
 		{"tiers", "100,200,300", "", ""},
 		{"tiers", "100,200,300", ".", ""},
 		{"tiers", "24,48,120", "", ""},
 		{"tiers", "1 000 2 500", "", ""},
 		{"words", "a,b", "", ""},
-		{"words", "a|b c", ",", ""},
+		{"words", "a|b c", "", `["a|b","c"]`},
+		{"words", "地震、津波", "", ""},
 	} {
 		b, err := Read([]byte("id,"+c.column+"\n007,\""+c.cell+"\"\n"), template, format{Decimal: c.decimal, Partial: true})
 		if err != nil {

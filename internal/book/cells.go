@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/web/notation"
@@ -63,15 +64,16 @@ var (
 
 // items parts a list at its spaces. It returns nil if the list could be parted in another way.
 func (r cellReader) items(declared contract.Arg, cell string) []string {
-	texts, marks := strings.Fields(cell), ",;|"
+	texts, marks := strings.Fields(cell), ",;|、，；،"
 	switch declared.Type {
+	case "text":
+		marks = strings.ReplaceAll(marks, "|", "") // A word to look for may be a choice, such as launch|liftoff.
 	case "url":
 		marks = "" // An address may have any of them.
 	case "int", "number":
-		if looseThousands.MatchString(cell) {
+		if looseThousands.MatchString(cell) || strings.ContainsFunc(cell, func(c rune) bool { return c > unicode.MaxASCII && unicode.IsSpace(c) }) {
 			return nil
 		}
-		texts = strings.FieldsFunc(cell, func(c rune) bool { return c <= ' ' }) // A space that does not break is a mark of thousands.
 		if r.decimal == notation.Comma || r.decimal == notation.Point && len(texts) > 1 {
 			marks = ";|"
 		}

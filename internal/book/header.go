@@ -70,18 +70,19 @@ var lineEnd = regexp.MustCompile(`\r\n?|\n`)
 // checkTitles refuses a line above the header that may be a policy, as after a sheet was sorted with its header.
 func (h *header) checkTitles(text []byte) error {
 	lines := lineEnd.Split(string(text[:min(len(text), headerBytes)]), h.row)
-	for i, line := range lines[:len(lines)-1] {
-		reader := csv.NewReader(strings.NewReader(line))
+	lines = lines[:len(lines)-1]
+	for i := range lines {
+		reader := csv.NewReader(strings.NewReader(strings.Join(lines[i:], "\n"))) // A cell may have several lines.
 		reader.Comma, reader.LazyQuotes = h.separator, true
-		cells, _ := reader.Read() // An empty line has none.
-		if h.mayBePolicy(cells) {
+		cells, _ := reader.Read() // One that cannot be read has none.
+		if lines[i] != "" && h.mayBePolicy(cells) {
 			return RejectedRow{Row: i + 1, Cause: fmt.Sprintf("it looks like a policy, and is above the header, which is row %d; move the header to the top, or delete this row if it is a title", h.row)}
 		}
 	}
 	return nil
 }
 
-// mayBePolicy is true of cells that fill most of the columns, or that can be read as a policy with more than an id.
+// mayBePolicy is true of cells that fill most of the columns or most of the required ones, or that can be read as a policy with more than an id.
 func (h *header) mayBePolicy(cells []string) bool {
 	filled := 0
 	for i := range cells {
@@ -93,8 +94,17 @@ func (h *header) mayBePolicy(cells []string) bool {
 	if filled < 2 {
 		return filled == 1 && len(h.headings) == 1 && !strings.ContainsAny(cells[0], " =")
 	}
+	required, given := 0, 0
+	for _, c := range h.columns {
+		if c.required {
+			required++
+		}
+		if c.required && c.place < len(cells) && cells[c.place] != "" {
+			given++
+		}
+	}
 	_, fault := h.read(row{cells: cells})
-	return fault == nil || 2*filled > len(h.headings)
+	return fault == nil || 2*filled > len(h.headings) || given > 2 && 2*given > required
 }
 
 func (h *header) bind(known *fields) error {

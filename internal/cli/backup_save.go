@@ -97,8 +97,8 @@ func (b backup) takesData(h *home.Home, earlier custody.Earlier) (bool, error) {
 	} else if err != nil {
 		return false, err
 	}
-	if _, err := home.Load(b.dir); err != nil && !h.IsLocked() {
-		return false, fmt.Errorf("nothing was saved, since no node could start on these files: %w", err)
+	if err := home.CheckSecrets(b.dir); err != nil && !h.IsLocked() {
+		return false, fmt.Errorf("nothing was saved, since no node could work on these files: %w", err)
 	}
 	mark, err := h.Mark()
 	return b.withData && (hasData || earlier.HasData || mark.HasVoted()), err // Data that is missing is then lost, and not yet to come.

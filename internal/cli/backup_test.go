@@ -149,6 +149,8 @@ func TestKeysThatAreDamagedReplaceNoBackup(t *testing.T) {
 		err := backUp(file, h.Dir)
 		if now, _ := os.ReadFile(file); err == nil || !bytes.Equal(now, good) {
 			t.Errorf("with %s, the backup gave %v", name, err)
+		} else if backUp(file+"-another", h.Dir) == nil {
+			t.Errorf("with %s, a backup under another name was saved", name)
 		}
 	}
 }
@@ -183,4 +185,22 @@ func TestAHalfWrittenShareStopsNoChangeOfPassphrase(t *testing.T) {
 	if left, _ := filepath.Glob(filepath.Join(h.Dir, "shares", "*")); len(left) != 1 {
 		t.Errorf("it left %v", left)
 	}
+}
+
+func TestABackupFromBeforeAJoiningIsReplacedAfterIt(t *testing.T) {
+	h, before, file := founded(t, "ours")[0].Home, t.TempDir(), filepath.Join(t.TempDir(), "file")
+	founder := map[string]any{"card": home.Validator{Key: h.First.Validators[0].Key}}
+	needs(t, errors.Join(home.WritePrivate(filepath.Join(before, home.SettingsFile), h.Settings), home.WriteSecret(before, home.FounderFile, founder)))
+	needs(t, errors.Join(backUp(file, before), backUp(file, h.Dir)))
+}
+
+func TestARestoreBesideTheKeysBringsBackTheOtherFiles(t *testing.T) {
+	h, file, data := founded(t, "ours")[0].Home, filepath.Join(t.TempDir(), "file"), t.TempDir()
+	certificate := filepath.Join(h.Dir, "api.pem")
+	var backup bytes.Buffer
+	needs(t, errors.Join(os.WriteFile(certificate, []byte("text"), 0o600), os.WriteFile(filepath.Join(data, home.FormatFile), []byte(home.FormatMark(home.Format)), 0o600)))
+	needs(t, errors.Join(h.Archive(&backup, data), os.WriteFile(file, backup.Bytes(), 0o600), os.Remove(certificate)))
+	needs(t, quietly(restoreCommand(), file, "--dir", h.Dir))
+	_, err := os.Stat(certificate)
+	needs(t, err)
 }

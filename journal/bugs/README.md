@@ -1059,3 +1059,4 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [PRESS19](PRESS19-cached-tokens-were-taken-for-a-cut.md): tokens that a gateway counted as cached were taken for a cut prompt
 - [PRESS20](PRESS20-a-smaller-context-went-unseen.md): a cut prompt was believed once the server's context had shrunk
 - [PRESS24](PRESS24-a-429-inside-a-200-was-an-outage.md): a 429 inside a 200 was taken for an outage
+- [CRATE1 to CRATE6](CRATE1-six-faults-in-the-fixes-of-backups-and-imports.md): six faults in the fixes of backups and imports

@@ -6,7 +6,7 @@
 
 **Cause.** A comma was taken for a separator only before a space. Any other comma reached the reader of numbers, which took it for a mark of thousands.
 
-**Fix.** A list that is not JSON is refused if an item has a comma, a semicolon or a bar, or if a number looks like loose thousands. Addresses may have those marks. A number may have a comma if that is the stated decimal mark, or if a point is and the list has several items. A space that does not break is a mark of thousands.
+**Fix.** A list that is not JSON is refused if an item has a comma, a semicolon or a bar, or if a number looks like loose thousands. Addresses may have those marks, and texts may have bars. A number may have a comma if that is the stated decimal mark, or if a point is and the list has several items.
 
 **Cost.** A text with a comma in it must be written as JSON. `2 500` is still two numbers, as the guide says, since nothing tells it from a list.
 

@@ -85,14 +85,11 @@ func (h *Home) readPapers() (papers, error) {
 	return found, nil
 }
 
-// areOf compares two validators. In a network, a validator is its number in the epoch that let it in. Before that, it is its card.
+// areOf compares two validators. In a network, a validator is its number in the epoch that let it in. Before that, it is its signing key.
 func (p papers) areOf(other papers) (bool, error) {
 	if p[genesisFile] == nil {
-		if other[FounderFile] == nil {
-			return false, nil
-		}
-		key, err := p.cardKey()
-		otherKey, otherErr := other.cardKey()
+		key, err := p.signingKey()
+		otherKey, otherErr := other.signingKey()
 		return key.Equal(otherKey), errors.Join(err, otherErr)
 	}
 	var number, otherNumber struct{ Self int }
@@ -100,10 +97,16 @@ func (p papers) areOf(other papers) (bool, error) {
 	return number == otherNumber && bytes.Equal(p[genesisFile], other[genesisFile]) && bytes.Equal(p[admissionFile], other[admissionFile]), err
 }
 
-func (p papers) cardKey() (ed25519.PublicKey, error) {
-	var founder struct{ Card Validator }
-	err := p.read(FounderFile, &founder)
-	return founder.Card.Key, err
+// signingKey is in the keys, or on the founder's card until there are those.
+func (p papers) signingKey() (ed25519.PublicKey, error) {
+	if p[KeysFile] == nil {
+		var founder struct{ Card Validator }
+		err := p.read(FounderFile, &founder)
+		return founder.Card.Key, err
+	}
+	var keys struct{ Signing []byte }
+	err := p.read(KeysFile, &keys)
+	return keys.Signing[min(ed25519.SeedSize, len(keys.Signing)):], err
 }
 
 // read passes over the members that v lacks, which differ from one release to another.

@@ -26,8 +26,8 @@ import (
 )
 
 // Restore puts a backup, encrypted or not, into dir. If dir still has a validator's
-// keys, it restores only the data, since the keys, shares and epochs there are newer
-// than the backup's, and the shares too if it has none. It replaces no file but
+// keys, it restores none of the backup's secrets, which may be older, but the shares if it has none.
+// It replaces no file but
 // the mark, and changes nothing unless the backup is whole.
 //
 // The data gets the marks of its format last. So no node starts on a restore that was cut short, and the next one finishes it.
@@ -124,10 +124,14 @@ func (h *Home) install(onlyData bool) error {
 	if err := durable.SyncDir(h.Dir); err != nil {
 		return err
 	}
-	if !onlyData {
-		if err := copyMissing(h.restoring().Dir, h.Dir); err != nil {
-			return err
-		}
+	var err error
+	if onlyData {
+		err = h.restoreOthers(h.restoring())
+	} else {
+		err = copyMissing(h.restoring().Dir, h.Dir)
+	}
+	if err != nil {
+		return err
 	}
 	return moveUp(h.Data(), isFormatFile)
 }

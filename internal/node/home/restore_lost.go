@@ -69,11 +69,33 @@ func (p papers) checkSameKeys(other papers) error {
 	if bytes.Equal(p[KeysFile], other[KeysFile]) {
 		return nil
 	}
-	var ours, theirs struct{ Signing []byte }
-	if err := cmp.Or(p.read(KeysFile, &ours), other.read(KeysFile, &theirs)); err != nil {
+	ours, err := p.signingKey()
+	theirs, theirErr := other.signingKey()
+	if err := cmp.Or(err, theirErr); err != nil {
 		return err
-	} else if !bytes.Equal(ours.Signing, theirs.Signing) {
+	} else if !ours.Equal(theirs) {
 		return ErrNotOurs
 	}
 	return nil
+}
+
+// restoreOthers gives a directory that has its keys whatever else it lacks of an unpacked backup of the same keys, such as its webhooks.
+// It leaves out the secrets, since a share that is missing may have been destroyed on purpose.
+func (h *Home) restoreOthers(backup *Home) error {
+	ours, err := h.readPapers()
+	theirs, theirErr := backup.readPapers()
+	if err := cmp.Or(err, theirErr); err != nil || ours.checkSameKeys(theirs) != nil {
+		return err
+	}
+	leftOut := []string{sharesDir, FounderFile, vaultFile}
+	if hooks := filepath.Base(h.WebhooksFile()); exists(h.WebhooksFile()) || exists(h.WebhooksFile()+".copy") { // The node mends either from the other.
+		leftOut = append(leftOut, hooks, hooks+".copy")
+	}
+	for _, name := range leftOut {
+		err = cmp.Or(err, os.RemoveAll(filepath.Join(backup.Dir, name)))
+	}
+	if err != nil {
+		return err
+	}
+	return copyMissing(backup.Dir, h.Dir)
 }

@@ -8,8 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -97,10 +97,14 @@ func (h *Home) ForgetShares(epoch uint64, keep seal.PublicKey) error {
 	}
 	h.shares.Clear()
 	var err error
-	if dir := filepath.Join(h.Dir, sharesDir); exists(dir) {
-		unlisted := walk(dir, sharesDir, func(string) bool { return true }, func(_, name string, _ fs.FileInfo) error {
-			err = errors.Join(err, h.forgetShare(name, epoch, keep))
-			return nil
+	if exists(filepath.Join(h.Dir, sharesDir)) {
+		unlisted := fs.WalkDir(os.DirFS(h.Dir), sharesDir, func(name string, entry fs.DirEntry, unread error) error {
+			if unread == nil && !entry.IsDir() {
+				err = errors.Join(err, h.forgetShare(name, epoch, keep))
+			} else if name == sharesDir {
+				return unread
+			}
+			return nil // A folder that cannot be read, such as lost+found, is not the validator's.
 		})
 		err = errors.Join(err, unlisted)
 	}
@@ -110,28 +114,32 @@ func (h *Home) ForgetShares(epoch uint64, keep seal.PublicKey) error {
 	return errors.Join(err, destroy(filepath.Join(h.Dir, FounderFile)), h.forgetFirstShare())
 }
 
-// forgetShare spares a file only if it is shown to hold a share that may be needed, or is not named as one.
-// A file that is damaged is of no use to the validator, and may still give most of its secret away.
+var shareName = regexp.MustCompile(`^[0-9a-f]{32}\.json(\.new)?$`)
+
+// mostShareBytes is far more than a share's file has, even encrypted.
+const mostShareBytes = 4 << 10
+
+// forgetShare spares a file with a share's name only if it is shown to hold one that may be needed. A damaged one may still give most
+// of its secret away. The shares' disk may have any other files too, such as the keys, and one of those goes only if it is read as an old share.
 func (h *Home) forgetShare(name string, epoch uint64, keep seal.PublicKey) error {
-	path := filepath.Join(h.Dir, name)
-	if keep == (seal.PublicKey{}) {
-		return destroy(path)
-	} else if name == shareFile(keep) {
+	path, isNamed, hasLeft := filepath.Join(h.Dir, name), shareName.MatchString(filepath.Base(name)), keep == seal.PublicKey{}
+	info, err := os.Stat(path)
+	switch {
+	case name == shareFile(keep) && !hasLeft, !isNamed && (err != nil || !info.Mode().IsRegular() || info.Size() > mostShareBytes):
 		return nil
-	}
-	if info, err := os.Stat(path); err == nil {
+	case isNamed && hasLeft:
+		return destroy(path)
+	case isNamed && err == nil:
 		_ = os.Chmod(path, info.Mode().Perm()&0o700) // If that fails, so does the read.
 	}
 	var kept keptShare
-	err := ReadSecret(h.Dir, name, &kept)
+	err = ReadSecret(h.Dir, name, &kept)
 	_, unread := errors.AsType[*fs.PathError](err)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	switch isShare := err == nil && kept.Secret != (seal.Secret{}); {
+	case errors.Is(err, fs.ErrNotExist), !isNamed && !isShare, isShare && !hasLeft && (kept.Epoch > epoch || kept.Secret.Public() == keep):
 		return nil
 	case unread || errors.Is(err, errOpenToOthers):
 		return fmt.Errorf("a share that may be old cannot be read: %w", err)
-	case err == nil && (kept.Epoch > epoch || kept.Secret.Public() == keep), err != nil && !strings.Contains(name, ".json"):
-		return nil
 	}
 	return destroy(path)
 }

@@ -74,3 +74,20 @@ func TestAnOldShareIsDestroyedWhateverStateItsFileIsIn(t *testing.T) {
 		}
 	}
 }
+
+func TestOtherFilesOnTheSharesDiskAreSpared(t *testing.T) {
+	current := seal.Secret{31: 2}
+	for _, keep := range []seal.PublicKey{{}, current.Public()} {
+		h, disk := found(t, 0).Nodes[0].Home, t.TempDir()
+		keys, notes := filepath.Join(h.Dir, home.KeysFile), filepath.Join(disk, "notes.json")
+		err := errors.Join(
+			os.Symlink(disk, filepath.Join(h.Dir, "shares")), os.Rename(keys, filepath.Join(disk, home.KeysFile)), os.Symlink(filepath.Join(disk, home.KeysFile), keys),
+			os.WriteFile(notes, []byte("{}"), 0o600), os.Symlink("nowhere", filepath.Join(disk, "link")),
+			h.KeepShare(1, seal.Secret{31: 1}), h.KeepShare(2, current), h.ForgetShares(2, keep))
+		_, notesErr := os.Stat(notes)
+		_, loadErr := home.Load(h.Dir)
+		if _, isKept := h.Share(seal.Secret{31: 1}.Public()); errors.Join(err, notesErr, loadErr) != nil || isKept {
+			t.Errorf("the old share is kept: %v; %v", isKept, errors.Join(err, notesErr, loadErr))
+		}
+	}
+}
