@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -24,30 +25,33 @@ type prospect struct {
 }
 
 // prospectOf rules on a policy only if it must. One that has had no award is due just what its class is worth.
-func (b *Books) prospectOf(p *pass, a *appraisal) prospect {
+func (b *Books) prospectOf(p *pass, a *appraisal, asOf int64) prospect {
 	switch c := a.policy; {
 	case c.Watch.Class == p.class && !c.hasAwards():
 		return prospect{incident: p.plain.incident, began: p.plain.began, award: p.plain.award, due: p.plain.award > 0, plain: true}
 	case a.found != nil:
 		return *a.found
 	default:
-		return b.worth(c, p.finding, nil)
+		return b.worth(c, p.finding, asOf, nil)
 	}
 }
 
 // worth tries a claim on a policy, under the edition that its schedule follows, and changes nothing that is stored of it.
-func (b *Books) worth(c watched, f *finding, draft *contract.Draft) prospect {
+func (b *Books) worth(c watched, f *finding, asOf int64, draft *contract.Draft) prospect {
 	if c.isOlder() {
-		return b.worthAsOlder(c, f)
+		return b.worthAsOlder(c, f, asOf)
 	}
-	return b.worthUnder(c.under(), f, &Ask{Submission: record.Submission{Args: c.Watch.Args}, draft: draft})
+	if f.Lapsed {
+		return b.worthOfSilence(c, *f, asOf)
+	}
+	return b.worthUnder(c.under(), f, &Ask{Submission: record.Submission{Args: c.Watch.Args}, AsOf: asOf, draft: draft})
 }
 
 // worthPast is [Books.worth] for all but the finding's own beginning. A finding stays due
 // if it is a close call. That may last for good, and must not hide every other loss.
-func (b *Books) worthPast(c watched, f finding) prospect {
+func (b *Books) worthPast(c watched, f finding, asOf int64) prospect {
 	f.isPassed = true
-	return b.worth(c, &f, nil)
+	return b.worth(c, &f, asOf, nil)
 }
 
 // changesBy notes a moment from which the prospect may be otherwise.
@@ -60,7 +64,7 @@ func (p *prospect) changesBy(moment time.Time) {
 // worthUnder takes a policy as one edition has it. Nothing is due if its contract fails, or cannot hold the finding.
 func (b *Books) worthUnder(c *Contract, f *finding, ask *Ask) (p prospect) {
 	template, v := b.Template(c.Template), new(requestState)
-	ask.Unix, ask.Version = b.Now.Unix, len(c.History)
+	ask.Unix, ask.Version = cmp.Or(ask.AsOf, b.Now.Unix), len(c.History)
 	if template.parsed.Dated() {
 		ask.Begun = b.begun(v, c, template.parsed)
 	}
@@ -75,11 +79,10 @@ func (b *Books) worthUnder(c *Contract, f *finding, ask *Ask) (p prospect) {
 	}
 	votes := f.Votes
 	if f.Lapsed { // A claim would get the deadline's answer, which is owed only if no report has settled the matter otherwise.
-		silence := asCase.Resolve(contract.NothingReported)
-		if differs, _ := asCase.Differs(answer, silence); differs != "" && asCase.Resolve(answer) != contract.TooEarly {
+		if !f.isRefuted && contradictsSilence(asCase, answer) {
 			return p
 		}
-		answer, votes = silence, unanimous(asCase, contract.NothingReported)
+		answer, votes = asCase.Resolve(contract.NothingReported), unanimous(asCase, contract.NothingReported)
 	}
 	if votes == nil { // It was found under earlier rules.
 		votes = unanimous(asCase, answer)

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"time"
 
@@ -32,6 +33,7 @@ type Sweep struct {
 	Skipped  int // policies that are quarantined, or long expired
 	Done     bool
 	Height   uint64 // at which it was taken
+	Unix     int64  `since:"8"` // and when. Its claims have this date, however long they wait to be opened.
 }
 
 // A departure takes the place of a policy's row under a topic that it left while a sweep was under way. That sweep still asks it.
@@ -100,7 +102,7 @@ func (b *Books) considerAskAll(v *requestState) (Action, *Refusal) {
 		if err != nil {
 			return Refuse(Invalid, "args", "%v", err)
 		}
-		sweep := Sweep{Submission: v.Submission(), Contract: c.ID, Topic: topicOf(c.Owner, template, terms), Height: b.Now.Height}
+		sweep := Sweep{Submission: v.Submission(), Contract: c.ID, Topic: topicOf(c.Owner, template, terms), Height: b.Now.Height, Unix: b.Now.Unix}
 		return func() {
 			v.account.Sweeps++
 			b.put(sweepSection.key(v.App, v.Key), sweep)
@@ -113,6 +115,7 @@ func (b *Books) askMore(s *shift, name string) {
 	key := sweepSection.key(name)
 	sweep := shelving.Decode[Sweep](b.host.Shelf.Get(key))
 	defer b.put(key, sweep)
+	sweep.Unix = cmp.Or(sweep.Unix, b.Now.Unix) // Earlier rules did not keep it.
 	policies := b.page(topicSection.key(sweep.Topic), sweep.Cursor, policiesAtOnce)
 	s.work += time.Duration(len(policies)) * lookupWork
 	for _, policy := range policies {
@@ -140,12 +143,13 @@ func (b *Books) askOne(s *shift, sweep *Sweep, c *Contract, row []byte) *Refusal
 	if !isIncluded {
 		return nil
 	}
-	if b.Held(c.ID) || c.End() < b.Now.Unix-sweepsReachBack.Milliseconds() {
+	if b.Held(c.ID) || c.End() < sweep.Unix-sweepsReachBack.Milliseconds() {
 		s.work += shelfWork
 		sweep.Skipped++
 		return nil
 	}
-	ask := &Ask{Submission: sweep.Submission}
+	edition, _ := c.editionFor(args) // If there is none, the claim is refused.
+	ask := &Ask{Submission: sweep.Submission, AsOf: c.notBeforeEdition(edition.Moves, sweep.Unix)}
 	ask.Key, ask.Args = ask.Key+"/"+c.ID, args
 	if b.keyIsTaken(s, c, ask) {
 		ask.Key += fmt.Sprint("#", b.Now.Height)

@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -56,6 +57,7 @@ type Ask struct {
 
 	// These are for its admission alone.
 	Given       *contract.Ruled `cbor:"-"` // its answer, if it is an adjuster's ruling
+	AsOf        int64           `cbor:"-"` // its date, if the network opens it later than it was due: see [Contract.notBeforeEdition]
 	Yield       Yield           `cbor:"-"`
 	MayShare    bool            `cbor:"-"` // an earlier hearing, though a watch asks it: the sure check has displaced any from before the news
 	IsNotice    bool            `cbor:"-"` // it only tells the parties something, so it is none of its policy's [Contract.Questions]
@@ -287,10 +289,18 @@ func (b *Books) considerOpening(v *requestState, policy *Contract, ask *Ask) (Ac
 	return b.considerOpeningUnder(v, policy.Under(edition), ask, nil)
 }
 
+// notBeforeEdition puts a claim's date off, if its policy or its edition was made only later.
+func (c *Contract) notBeforeEdition(moves int, unix int64) int64 {
+	if moves > 0 {
+		unix = max(unix, c.Moves[moves-1].At)
+	}
+	return max(unix, c.History[0].At)
+}
+
 // considerOpeningUnder is given the policy under the question's edition. vet, unless it is nil, may refuse the question once that has its case.
 func (b *Books) considerOpeningUnder(v *requestState, c *Contract, ask *Ask, vet func() *Refusal) (Action, *Refusal) {
 	template := b.Template(c.Template)
-	ask.Unix, ask.Version, ask.Template = b.Now.Unix, len(c.History), template.parsed
+	ask.Unix, ask.Version, ask.Template = cmp.Or(ask.AsOf, b.Now.Unix), len(c.History), template.parsed
 	v.payer = b.payerOf(ask)
 	price, laterPrice := template.parsed.Work.Question+linkWork(ask.Links), laterTermsWork(template.parsed, c.History)
 	if b.isHolders(ask) {

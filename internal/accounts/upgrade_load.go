@@ -125,6 +125,7 @@ func (b *Books) loadPolicy(p *stream.Policy) error {
 	b.index(c, topicOf(c.Owner, template, terms))
 	b.store(c)
 	b.retire(c)
+	b.awaitMoments(c)
 	return nil
 }
 

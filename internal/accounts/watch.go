@@ -279,11 +279,13 @@ func (b *Books) onScheduleUntil(c watched) int64 {
 }
 
 // slow sets the pace of a policy whose cover has ended, and has it looked at when that is next to change. Each pace lasts for
-// a check at least. It never quickens, since the room may be gone. If cover goes by the time of asking, nothing more can be due.
+// a check at least. It never quickens, since the room may be gone. If cover goes by the time of asking, only one last check can bring anything.
 func (b *Books) slow(c watched) {
 	m := b.member(c)
-	if m == nil || !b.Template(c.template()).parsed.Dated() {
-		b.leave(c)
+	if m == nil {
+		return
+	} else if !b.Template(c.template()).parsed.Dated() {
+		b.beginLastLook(c, m)
 		return
 	}
 	every, until := c.Watch.Every, b.onScheduleUntil(c)

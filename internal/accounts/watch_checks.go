@@ -74,6 +74,9 @@ type sharer struct {
 	Recheck   int64  // when the finding is to be heard surely again, for a claim that fell short of it; or 0
 
 	Tokens record.Tokens // that its checks have cost
+
+	Wants  int64 `since:"8"` // a check from then on, besides those of its schedule: see watch_moments.go
+	Looked int64 `since:"8"` // when the latest check began that it awaited, and that left no doubt
 }
 
 func (b *Books) subject(key [16]byte) *subject {
@@ -122,6 +125,14 @@ func (u *subject) slot(every time.Duration, at int64) int64 {
 	return at - ((at+phase)%period+period)%period
 }
 
+// calledAt returns when a sharer last called for a check, up to some time.
+func (u *subject) calledAt(own *sharer, at int64) int64 {
+	if own.Wants > at {
+		return u.slot(own.Every, at)
+	}
+	return max(u.slot(own.Every, at), own.Wants)
+}
+
 func (u *subject) nextSlot(now int64) int64 {
 	next := int64(never)
 	for _, s := range u.Sharers {
@@ -151,7 +162,7 @@ func (b *Books) check(s *shift, name string, at int64) {
 		return
 	}
 	s.work += u.work()
-	next, unserved := u.nextSlot(b.Now.Unix), b.unserved(u)
+	next, unserved := min(u.nextSlot(b.Now.Unix), u.nextTry(b.Now.Unix)), b.unserved(u)
 	asker := slices.IndexFunc(unserved, func(own *sharer) bool { return b.openCheck(s, u, own) })
 	if asker >= 0 && asker < len(unserved)-1 {
 		next = min(next, b.Now.Unix+maxCheckPatience.Milliseconds())
@@ -164,7 +175,7 @@ func (b *Books) check(s *shift, name string, at int64) {
 func (b *Books) unserved(u *subject) (due []*sharer) {
 	for i := range u.Sharers {
 		own := &u.Sharers[i]
-		switch slot := u.slot(own.Every, b.Now.Unix); {
+		switch slot := u.calledAt(own, b.Now.Unix); {
 		case max(u.Served, own.Asked) >= max(slot, u.Doubt.Confirm):
 		case max(u.Settled, own.Joined) >= slot && !b.wantsRecheck(*own):
 		case !own.Checking || b.Held(own.CheckedOn) || b.Now.Unix > own.Asked+abandonAfter.Milliseconds():
@@ -291,7 +302,7 @@ func (b *Books) noteFailure(u *subject, found Finding) {
 // awaiting returns the sharers whose own schedules called for a check by some time, and that have had no answer since.
 func (u *subject) awaiting(at int64) (sharers []*sharer) {
 	for i := range u.Sharers {
-		if own := &u.Sharers[i]; own.Trouble != "" || u.slot(own.Every, at) > max(own.Joined, u.Served) {
+		if own := &u.Sharers[i]; own.Trouble != "" || u.calledAt(own, at) > max(own.Joined, u.Served) {
 			sharers = append(sharers, own)
 		}
 	}

@@ -45,19 +45,25 @@ func (b *Books) reviewMember(s *shift, c watched, at int64) {
 		return
 	}
 	m.Review = 0
-	p := b.beginPass(s, b.watchOf(c))
-	if b.claimOn(p, &appraisal{policy: c}, m) != nil {
+	p, a := b.beginPass(s, b.watchOf(c)), &appraisal{policy: c}
+	hasNoRoom := b.claimOn(p, a, m) != nil
+	if hasNoRoom {
 		b.startPass(p.watch)
 	}
+	b.followMoments(p, c, m)
+	isDone := m.Leaves != 0 && b.followLastLook(p, a, m, hasNoRoom)
 	b.put(c.memberKey(), m)
 	b.endPass(p)
+	if isDone {
+		b.leave(c)
+	}
 }
 
 // claimOn holds a policy against the finding, and opens a claim if one is due. A refusal means that there is no room yet.
 // Its caller stores the member.
 func (b *Books) claimOn(p *pass, a *appraisal, m *member) *Refusal {
 	c := a.policy
-	if p.finding.Answer == nil {
+	if p.finding.Answer == nil || p.finding.After >= b.asksUntil(c) {
 		return nil
 	}
 	if b.Held(c.ID) {
@@ -68,22 +74,24 @@ func (b *Books) claimOn(p *pass, a *appraisal, m *member) *Refusal {
 	if asking.less(passYield).exhausted(owner.Asking, b.Now.Clock) {
 		return rationed
 	}
-	found := b.prospectOf(p, a)
+	asOf := b.dateOfClaim(c, m, p.finding)
+	found := b.prospectOf(p, a, asOf)
 	work := policyWork + found.work
 	if _, isWanted := p.nextClaim(*m, found); !isWanted && m.restsFrom(found) && b.Template(c.template()).parsed.Spans() {
-		found = b.worthPast(c, *p.finding)
+		found = b.worthPast(c, *p.finding, asOf)
 		work += found.work
 	}
 	p.work, owner.Asking = p.work+work, asking.charge(owner.Asking, b.Now.Clock, work)
 	if found.plain {
 		p.class, p.plain = c.Watch.Class, found
 	}
-	m.Plain = m.hasClaimed(found)
-	if !found.changes.IsZero() {
+	m.Plain, a.isDue = m.hasClaimed(found), found.due
+	if !found.changes.IsZero() && found.changes.UnixMilli() < b.asksUntil(c) {
 		b.planReview(c, m, max(found.changes.UnixMilli(), b.nextLook(c, m)))
 	}
 	next, isWanted := p.nextClaim(*m, found)
 	if !isWanted {
+		b.noteHeld(c, m, p.finding)
 		return nil
 	}
 	key := c.ID + "/" + strconv.FormatUint(b.Now.Height, 10)
@@ -92,7 +100,7 @@ func (b *Books) claimOn(p *pass, a *appraisal, m *member) *Refusal {
 	}
 	ask := &Ask{Submission: record.Submission{App: Watcher, Key: key, Args: c.Watch.Args}, Sure: true}
 	if found.due {
-		ask.MayShare, ask.draft = true, a.draft
+		ask.MayShare, ask.AsOf, ask.draft = true, asOf, a.draft
 	} else {
 		ask.Args = merge(ask.Args, next.Round.args(found.asCase))
 	}
@@ -104,6 +112,7 @@ func (b *Books) claimOn(p *pass, a *appraisal, m *member) *Refusal {
 		return refusal
 	}
 	*m, m.Question = next, ask.ID
+	b.noteHeld(c, m, p.finding)
 	p.watch.Claims.Opened, p.watch.Claims.Latest = p.watch.Claims.Opened+1, b.Now.Unix
 	return nil
 }

@@ -105,8 +105,8 @@ func (b *Books) slowOlder(c *Contract) {
 
 // worthAsOlder is [Books.worth] under an earlier edition. A policy that pays once makes up no difference,
 // so that edition must neither close it with nothing, nor with less than the newest would give, for this finding or for its own.
-func (b *Books) worthAsOlder(c watched, f *finding) prospect {
-	p := b.worthUnder(c.under(), f, &Ask{Submission: record.Submission{Args: c.Watch.Args}})
+func (b *Books) worthAsOlder(c watched, f *finding, asOf int64) prospect {
+	p := b.worthUnder(c.under(), f, &Ask{Submission: record.Submission{Args: c.Watch.Args}, AsOf: asOf})
 	if b.Template(c.template()).parsed.Sole() {
 		offered := b.worthUnder(c.Under(c.Newest()), &finding{Answer: f.Answer}, &Ask{Submission: record.Submission{Args: c.Contract.Watch.Args}})
 		p.due, p.behind, p.work = p.due && p.award > 0 && p.award >= offered.award && !f.Lapsed, nil, p.work+offered.work

@@ -23,7 +23,12 @@ type finding struct {
 	Told   int64 // when a watch got this copy of it
 	Lapsed bool  // it found only silence, past the deadline. That leaves a report that was found before as the answer.
 
-	isPassed bool // by one policy, while it rests from claims that have left the finding due: see [Books.worthPast]
+	Asked    int64 `since:"8"` // when the check began by which a watch got this copy
+	After    int64 `since:"8"` // a check that began then had yet to find it
+	Reported int64 `since:"8"` // when a sure count last found a report, and not just silence
+
+	isPassed  bool // by one policy, while it rests from claims that have left the finding due: see [Books.worthPast]
+	isRefuted bool // by an appeal on one policy: see watch_reports.go
 }
 
 // A doubt follows the answers that differ from a finding, until a sure count has spoken.
@@ -72,19 +77,26 @@ func (b *Books) weigh(u *subject, asCase *contract.Case, found Finding) {
 		}
 		*d = doubt{Tries: tries}
 		if differs || recheck {
-			u.Finding = finding{Answer: answer.JSON(), Votes: votes, At: b.Now.Unix, Lapsed: lapsed}
+			u.Finding.renew(answer, votes, lapsed, b.Now.Unix)
 		}
 		if differs {
-			u.News++
+			u.News, u.Finding.After = u.News+1, u.Settled
 		}
 		for i, own := range u.Sharers {
 			if b.wantsRecheck(own) {
 				b.tell(u, &u.Sharers[i], b.Now.Unix)
 			}
 		}
-	case far || recheck || d.persists(packed, differs, is.leaves(was)) || hasDrifted || differs && slices.ContainsFunc(u.Sharers, u.owesNews):
+	case far || recheck || d.persists(packed, differs, is.leaves(was)) || hasDrifted || differs && slices.ContainsFunc(u.Sharers, u.needsExactly):
 		d.Confirm = b.Now.Unix + 1
 		b.scheduleCheck(u, d.Confirm)
+	}
+}
+
+func (f *finding) renew(answer contract.Answer, votes sample, lapsed bool, now int64) {
+	f.Answer, f.Votes, f.At, f.Lapsed = answer.JSON(), votes, now, lapsed
+	if !lapsed {
+		f.Reported = now
 	}
 }
 
@@ -95,6 +107,11 @@ func (b *Books) wantsRecheck(own sharer) bool {
 // owesNews reports whether a sharer is about to be told a finding from another's checks. That must be just what its own check has read.
 func (u *subject) owesNews(own sharer) bool { return own.Awaits && own.News != u.News }
 
+// needsExactly reports whether a sharer cannot wait for further checks to bear a small correction out.
+func (u *subject) needsExactly(own sharer) bool {
+	return u.owesNews(own) || own.Awaits && own.Wants > own.Looked
+}
+
 // tellNews ends the wait of those whose check has left no doubt. One that found no report tells them nothing.
 func (b *Books) tellNews(u *subject, isReport bool) {
 	for i := range u.Sharers {
@@ -102,14 +119,19 @@ func (b *Books) tellNews(u *subject, isReport bool) {
 		if isReport && u.owesNews(*own) {
 			b.tell(u, own, b.Now.Unix)
 		}
-		own.Awaits = false
+		if own.Awaits {
+			own.Awaits, own.Looked = false, u.Settled
+		}
 	}
 }
 
 // tell gives a sharer the subject's finding, and holds its policies against that.
 func (b *Books) tell(u *subject, own *sharer, at int64) {
 	w, told := b.watch(watchName(own.Owner, u.Key)), u.Finding
-	own.News, own.Recheck, w.HasFinding, told.Told = u.News, 0, true, at
+	own.News, own.Recheck, w.HasFinding, told.Told, told.Asked = u.News, 0, true, at, u.Served
+	if w.Claims.Since != 0 { // A policy whose cover has ended may still be waiting for its claim on the last finding.
+		told.After = min(told.After, b.findingOf(own.Owner, u.Key).After)
+	}
 	b.put(findingSection.key(w.name()), &told)
 	b.startPass(w)
 	b.keepWatch(w)

@@ -26,6 +26,9 @@ type member struct {
 
 	// Plain means that the claim is open or has brought Award, and that no finding since could bring more. See [prospect].
 	Plain bool
+
+	Held   int64         `since:"8"` // it has been held against the findings that were told by then, or has joined since
+	Leaves time.Duration `since:"8"` // when its last look is given up, by the hall's clock; 0 until that begins
 }
 
 // An effort is a run of claims for one thing.
@@ -118,6 +121,7 @@ func (b *Books) rejoin(c watched, m *member) {
 	case m != nil:
 		if isOnSchedule {
 			b.setPace(c, m, c.Watch.Every)
+			m.Leaves = 0
 		}
 		m.Plain = false
 		b.planReview(c, m, b.Now.Unix)
@@ -134,7 +138,8 @@ func (b *Books) enter(c watched, m *member) {
 		w = &watch{Owner: c.Owner, Subject: c.Watch.Subject}
 	}
 	b.recount(w, m.Every, +1)
-	if w.HasFinding { // its cover may reach back to that
+	m.Held = b.Now.Unix - 1
+	if w.HasFinding || b.hasMoments(c) { // Its cover may reach back to a finding.
 		b.planReview(c, m, b.Now.Unix)
 	}
 	b.put(c.memberKey(), m)
@@ -152,6 +157,7 @@ func (b *Books) leave(c watched) *member {
 
 // reschedule follows a policy to new schedules. It stays a member where one has the same subject, and is for the same edition or for the newest again.
 func (b *Books) reschedule(before, c *Contract) {
+	b.keepReport(before)
 	all := c.asWatched()
 	for _, was := range before.asWatched() {
 		heir := slices.IndexFunc(all, func(is watched) bool {

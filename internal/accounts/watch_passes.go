@@ -146,6 +146,8 @@ type appraisal struct {
 	bytes  int
 	found  *prospect
 	draft  *contract.Draft // of its claim
+
+	isDue bool // as [Books.claimOn] has found
 }
 
 // appraiseAhead returns one for each of the first members, about as many as the turn has time for. They are worked out side by
@@ -185,13 +187,14 @@ func (b *Books) sideBySide(members []int, do func(i int)) {
 }
 
 // appraise only reads the books. Nobody has been charged for it yet, so it leaves a large policy alone.
-func (b *Books) appraise(p *pass, member row, isFirstOfClass bool) (a appraisal) {
-	a.policy, a.bytes = b.loadMember(member)
+func (b *Books) appraise(p *pass, r row, isFirstOfClass bool) (a appraisal) {
+	a.policy, a.bytes = b.loadMember(r)
 	if a.bytes > maxRecentBytes {
 		return a
 	}
 	if isFirstOfClass {
-		a.found = new(b.worth(a.policy, p.finding, b.draftFor(p, a.policy)))
+		asOf := b.dateOfClaim(a.policy, shelving.Decode[member](r.Value), p.finding)
+		a.found = new(b.worth(a.policy, p.finding, asOf, b.draftFor(p, a.policy)))
 	}
 	if a.found == nil || a.found.due {
 		a.draft = b.draftFor(p, a.policy)

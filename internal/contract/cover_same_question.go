@@ -46,6 +46,34 @@ func (c *Case) MeansAs(other *Case) bool {
 	return err == nil && otherErr == nil && own.Prompt == others.Prompt && c.template.form == other.template.form
 }
 
+// IsAboutAnother reports whether two cases name different things, such as two ships: a param or an arg that both put
+// into the prompt, or choose rows by, has another value. Other sources, words or times do not make it so.
+func (c *Case) IsAboutAnother(other *Case) bool {
+	t, o := c.template, other.template
+	return namesAnother(c.scope().terms.params.names(t.params.fields, t.matterUses.params), other.scope().terms.params.names(o.params.fields, o.matterUses.params)) ||
+		namesAnother(c.args.names(t.args.fields, t.matterUses.args), other.args.names(o.args.fields, o.matterUses.args))
+}
+
+// names returns the packed values of those fields in a set that say nothing of time.
+func (p packedFields) names(fields []*field, set fieldSet) map[string]string {
+	values := map[string]string{}
+	for i, value := range p.some(set) {
+		if f := fields[i]; !f.temporal() && f.kind != zoneKind {
+			values[f.name] = value
+		}
+	}
+	return values
+}
+
+func namesAnother(own, others map[string]string) bool {
+	for name, value := range own {
+		if other, isInBoth := others[name]; isInBoth && other != value {
+			return true
+		}
+	}
+	return false
+}
+
 // RuleShown returns the ruling on an answer that some result shows, as if every site of this case gave it.
 func (c *Case) RuleShown(doc []byte) (Ruled, error) {
 	a, err := c.template.ParseResult(doc)

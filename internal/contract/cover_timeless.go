@@ -16,8 +16,14 @@ func (t *Template) AsksAboutToday() bool { return t.briefReadsToday || t.seatRea
 func (t *Template) AwardReadsClock() bool { return t.award.readsClock }
 
 func (t *Template) subjectReadsClock() bool {
-	return t.AsksAboutToday() || t.earliest != nil || t.deadline != nil
+	return t.AsksAboutToday() || t.NamesMoments()
 }
+
+// NamesMoments reports whether it has a not_before or a deadline.
+func (t *Template) NamesMoments() bool { return t.earliest != nil || t.deadline != nil }
+
+// HasDeadline reports whether silence comes to be an answer.
+func (t *Template) HasDeadline() bool { return t.deadline != nil }
 
 // Date puts off the moment at which a timeless question was asked. Nobody else may be reading the case.
 func (c *Case) Date(asked time.Time) { c.asked = asked.UTC() }

@@ -222,12 +222,13 @@ func (p *parser) pattern(n node, vs vars) (parts pattern) {
 func (p *parser) surveySubject() {
 	brief := slices.Concat([]*program{p.quorum, p.primary}, p.prompt.holes(), p.articles.programs())
 	var seat []*program
+	matter := p.prompt.holes()
 	for _, g := range p.sources {
 		brief = append(append(brief, g.addresses), g.selector.holes()...)
 		for _, d := range g.declared {
 			brief = append(brief, d.text.holes()...)
 		}
-		seat = append(seat, g.mapping.programs()...)
+		seat, matter = append(seat, g.mapping.programs()...), slices.Concat(matter, g.selector.holes(), g.mapping.programs())
 		p.fewestSources += p.fewestItems(g.addresses.tree, g.addresses.tree.Expr())
 	}
 	seat = append(seat, p.asks.programs()...) // It puts reports aside by the period.
@@ -235,6 +236,7 @@ func (p *parser) surveySubject() {
 		seat = append(seat, r.predicate) // Sites' reports are weighed by it.
 	}
 	p.seatUses, p.subjectUses = usesOf(seat...), usesOf(slices.Concat(brief, seat)...)
+	p.matterUses = usesOf(matter...)
 	if p.zone >= 0 { // A seat dates the incident by it.
 		p.seatUses.params |= 1 << p.zone
 		p.subjectUses.params |= 1 << p.zone
