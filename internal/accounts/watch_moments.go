@@ -129,7 +129,7 @@ func (b *Books) followLastLook(p *pass, a *appraisal, m *member, hasNoRoom bool)
 		return true
 	}
 	waited := b.Now.Clock - (m.Leaves - lastLookFor)
-	b.planReview(c, m, b.Now.Unix+max(waited, MinEvery).Milliseconds())
+	b.planReview(c, m, b.Now.Unix+min(max(waited, MinEvery), maxCheckPatience).Milliseconds())
 	return false
 }
 

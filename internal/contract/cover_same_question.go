@@ -55,7 +55,7 @@ func (c *Case) IsAboutAnother(other *Case) bool {
 }
 
 // names returns the packed values of those fields in a set that say nothing of time.
-func (p packedFields) names(fields []*field, set fieldSet) map[string]string {
+func (p packedFields) names(fields []*shape, set fieldSet) map[string]string {
 	values := map[string]string{}
 	for i, value := range p.some(set) {
 		if f := fields[i]; !f.temporal() && f.kind != zoneKind {
