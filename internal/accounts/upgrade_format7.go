@@ -93,5 +93,6 @@ func (b *Books) carryPolicy(id string) error {
 	}
 	b.noteOutdated(c, c.Outdated)
 	b.store(c)
+	b.awaitMoments(c)
 	return nil
 }

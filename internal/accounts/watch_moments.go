@@ -2,6 +2,7 @@ package accounts
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -61,11 +62,16 @@ func (b *Books) hasMoments(c watched) bool {
 
 // awaitMoments plans the checks of a policy that earlier rules checked only on its schedule.
 func (b *Books) awaitMoments(policy *Contract) {
-	for _, c := range policy.asWatched() {
-		if b.hasMoments(c) {
-			b.reconsider(policy)
-		}
+	if slices.ContainsFunc(policy.asWatched(), b.hasMoments) {
+		b.reconsider(policy)
 	}
+}
+
+// IsCheckedOffSchedule reports whether a policy's watch will check at some moment besides those of its schedule.
+func (b *Books) IsCheckedOffSchedule(policy *Contract) bool {
+	return slices.ContainsFunc(policy.asWatched(), func(c watched) bool {
+		return b.member(c) != nil && (b.hasMoments(c) || b.asksUntil(c) != never)
+	})
 }
 
 // momentsOf returns those at which a policy needs a check.

@@ -9,6 +9,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/kernel"
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
 
 // riverGauge has no incident, so its cover goes by the time of asking.
@@ -301,4 +302,17 @@ func TestAnOverturnedFindingLetsAMarketClose(t *testing.T) {
 	if n.pass(30 * time.Second); n.stateOf("m") != `{"closed":true}` || n.paidOn("m") != 0 {
 		t.Errorf("its state is %s, and it was paid %d; the watch has %s", n.stateOf("m"), n.paidOn("m"), n.findingOf("m"))
 	}
+}
+
+func TestAnUpgradePlansTheCheckAtADeadline(t *testing.T) {
+	t.Parallel()
+	r := removal{newLedgerHall(t, 4)}
+	p := oldPolicy("p", oldRevision(record.Create, 0, endless, dueIn(20*time.Second), "{}"))
+	p.Template, p.Watch = "ship", &stream.Watch{Every: accounts.MaxEvery, Pace: accounts.MaxEvery}
+	r.carry(&stream.Template{Name: "ship", Owner: "payer", Source: []byte(overdueShip)}, p)
+	if books := r.hall.Books(); !books.IsCheckedOffSchedule(books.Contract("p")) {
+		t.Error("the upgrade's report would not name it")
+	}
+	r.reportFor(45*time.Second, "nothing")
+	r.wantPaid("p", 1000)
 }

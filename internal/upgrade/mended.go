@@ -11,6 +11,10 @@ type mending struct {
 // mended has an entry for each. CHANGELOG.md says the same at more length.
 var mended = []mending{
 	{
+		(*accounts.Books).IsCheckedOffSchedule,
+		"These are watched, and have a deadline, a not_before, or no incident. Their watches now check at those moments and when cover ends, and may claim what they used to miss",
+	},
+	{
 		func(_ *accounts.Books, p *accounts.Contract) bool { return len(p.Moves) > 0 && hasClaimants(p) },
 		"These have claimants, and have been moved. A claimant's consent could set the params of a move that had none, and no longer can. Check their params",
 	},

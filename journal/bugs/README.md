@@ -1044,3 +1044,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [READY1](READY1-a-ready-node-lost-what-it-had-fetched.md): a node that had become ready lost the history that it had just fetched
 - [HELM3](HELM3-a-restore-left-out-the-lost-file.md): `restore` said "Restored", and left out the file that was lost
 - [HELM7](HELM7-a-full-disk-jammed-keys-encrypt.md): after one full disk, `keys encrypt` and `keys decrypt` never worked again
+- [PLUG4](PLUG4-a-pause-redated-a-sweep.md): a pause gave an acknowledged sweep a later date, and its claims were denied
+- [PLUG2](PLUG2-a-watch-slept-through-a-deadline.md): a watch slept through a deadline and the end of cover
+- [PLUG1](PLUG1-a-move-made-a-watch-forget.md): a move made a watch pay against its own finding
+- [PLUG7](PLUG7-an-overturned-finding-kept-a-market-open.md): an overturned finding kept a watched market open for good
