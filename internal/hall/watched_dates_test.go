@@ -314,5 +314,5 @@ func TestAnUpgradePlansTheCheckAtADeadline(t *testing.T) {
 		t.Error("the upgrade's report would not name it")
 	}
 	r.reportFor(45*time.Second, "nothing")
-	r.wantPaid("p", 1000)
+	r.stage.wantPaid("p", 1000)
 }
