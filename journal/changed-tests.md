@@ -93,3 +93,12 @@ Nobody else has checked these yet.
 - `TestStalledReadersCannotFillANodesMemory` and `TestStalledStrangersShareOneBoundOfBytes` made their args large by repeating a member 571 times, which is now [refused](one-meaning.md). They use a text instead, and have 8,003 bytes where they had 7,995. Their limits are unchanged.
 - `TestEveryRouteServesItsOwnCallersAndNoOthers` let a key with only `manage` choose keepers. It now expects that to take `read` too ([WIRE13](bugs/WIRE13-a-blind-key-adds-a-reader.md)).
 - `TestNothingGoesUnread` read `slots` into a field named `Slots`. The field now has that tag.
+
+## The twin
+
+Nobody else has checked these yet. See [restored halls](restored-halls.md).
+
+- The hall's stage compares its twin through `lab/twin`, which covers more of each block's effects than before, and remembers nothing. So `TestALiarsVoteWithOneSiteTooManyChangesNoOther` no longer asks for a cold twin.
+- The planted fault "a last appeal needs no sure count" replaces the new line of that rule.
+- Test stages now take a published template from the tests' table of parsed ones. So the meter of `cost_test.go` asks for a parser of its own, and still pays for each parse.
+- One trial in 16 of the swarm rehearses its blocks and has a twin. Its scenario, seed and limits are unchanged.

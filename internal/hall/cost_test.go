@@ -34,7 +34,9 @@ const unpriced = 500 * time.Microsecond
 func newCostMeter(t *testing.T) *costMeter {
 	m := &costMeter{stage: newLedgerHall(t, 4)}
 	m.unverified = true
-	twin := must(hall.Restore(m.hall.Config(), m.host(), snapshotOf(m.hall)))
+	host := m.host()
+	host.Parse = nil // It must pay for each parse, as a node does.
+	twin := must(hall.Restore(m.hall.Config(), host, snapshotOf(m.hall)))
 	m.tamper = func(b *hall.Block) {
 		var before, after runtime.MemStats
 		owed := *twin.Books().Accounts["payer"]

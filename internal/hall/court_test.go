@@ -45,10 +45,13 @@ type delivery struct {
 	do  func()
 }
 
-func newCourt(t *testing.T, validators int) *court {
+func newCourt(t *testing.T, validators int, changes ...func(*hall.Config)) *court {
 	cfg := hall.DefaultConfig(make([]hall.Member, validators))
 	noBench(&cfg)
 	cfg.AppealWindow, cfg.Patience, cfg.LinkHold = 20*time.Second, courtPatience, courtHold
+	for _, change := range changes {
+		change(&cfg)
+	}
 	c := &court{stage: newStage(t, cfg), web: map[string]source.Page{}, slow: map[string]time.Duration{}}
 	for v := range validators {
 		c.judges = append(c.judges, judge.New(judge.Config{Self: record.Validator(v), Secret: [32]byte{byte(v)}, Slots: 64}))

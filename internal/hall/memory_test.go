@@ -15,7 +15,6 @@ func TestALiarsVoteWithOneSiteTooManyChangesNoOther(t *testing.T) {
 	const long = `{"hours": 55}`
 	for liar := range record.Validator(7) {
 		n := newNewsroom(t, 7)
-		n.cold = true
 		n.mind = func(duty kernel.Duty) conduct {
 			if duty.To != liar || duty.Kind != kernel.Sit {
 				return conduct{answer: long}

@@ -1,7 +1,6 @@
 package hall_test
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"fmt"
@@ -12,11 +11,13 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/ballot"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/contract/contracttest"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/lab/twin"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -57,18 +58,19 @@ type conduct struct {
 // A stage plays the log and the validators for one hall. A duty is done in the next
 // block, a reading takes one more, and a seal comes once over half have signed.
 //
-// A twin is restored from each block's snapshot and applies the next, and must not differ.
+// A [twin.Twin] is restored from each block's snapshot and applies the next, and must not differ.
 type stage struct {
 	t          testing.TB
 	cfg        hall.Config
 	hall       *hall.Hall
+	twin       *twin.Twin // if it is set, it takes every block, and the test says when it restarts
+	spotChecks int
 	now        time.Time
 	conduct    []conduct
 	down       []bool
 	unverified bool                       // there are too many records to check
 	hints      bool                       // seats give those that they are asked for
-	alone      bool                       // there is no twin
-	cold       bool                       // the twin parses its own templates, so that they remember nothing either
+	alone      bool                       // only a few of its blocks have a twin
 	mind       func(kernel.Duty) conduct  // if it is set, it chooses the conduct for each duty
 	articles   func(kernel.Duty) []string // that a seat names, if it is set
 	seats      func(hall.Effects)         // if it is set, it plays the validators
@@ -145,14 +147,14 @@ func must[T any](v T, err error) T {
 // host takes every request to be signed. Real signatures are package record's to test.
 func (s *stage) host() hall.Host {
 	trusting := accounts.Host{Signed: func(*record.Request, ed25519.PublicKey) bool { return true }, Parse: contracttest.Parse}
-	if s.hall == nil { // A twin works in turn.
+	if s.hall == nil { // One that is restored works in turn.
 		trusting.Spread = sideBySide
 	}
-	if s.cold {
-		trusting.Parse = contract.Parse
-	}
-	return hall.Host{Host: trusting, Archive: s, Serves: func(record.Validator) bool { return true }}
+	return hall.Host{Host: trusting, Archive: s, Serves: func(record.Validator) bool { return true }, Reckoner: reckoner}
 }
+
+// reckoner spares each stage working out the same bars.
+var reckoner = new(ballot.Reckoner)
 
 func sideBySide(jobs int, do func(job int)) {
 	var all sync.WaitGroup
@@ -410,4 +412,4 @@ func openIn(h *hall.Hall) []*certificate.Question {
 	return slices.AppendSeq(slices.Collect(h.InMemory), h.AllShelved())
 }
 
-func snapshotOf(h *hall.Hall) []byte { return bytes.Join(slices.Collect(h.Freeze()), nil) }
+func snapshotOf(h *hall.Hall) []byte { return twin.Snapshot(h) }

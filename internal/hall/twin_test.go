@@ -2,25 +2,28 @@ package hall_test
 
 import (
 	"bytes"
-	"fmt"
+	"encoding/binary"
+	"flag"
 	"iter"
 	"slices"
+	"testing"
 
-	"github.com/tallyhall/tallyhall/internal/api/view"
-	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/lab/twin"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
-// apply gives a block to the hall, and to a twin that has just been restored from its snapshot.
-// The twin has rehearsed nothing, and must come to the same state and the same effects.
+// -twin-always is off since it takes several times as long. Turn it on after a change to what is saved or cached: see journal/restored-halls.md.
+var twinAlways = flag.Bool("twin-always", false, "give each block a twin, even on a stage that is alone, unless that is large")
+
+// apply gives a block to the hall, which does ahead all that a node's would, and then to a twin if the block has one.
 func (s *stage) apply(block hall.Block) hall.Effects {
-	rehearsed := block
+	rehearsed, second := block, s.twinFor(block)
 	if block.Height%3 == 0 {
 		s.rehearseInVain(block)
 	}
-	if block.Height%5 == 0 && !s.alone {
+	if block.Height%5 == 0 && second != nil {
 		s.rehearseInVain(s.rivalOf(block))
 	}
 	if block.Height%4 > 0 {
@@ -28,26 +31,58 @@ func (s *stage) apply(block hall.Block) hall.Effects {
 		defer rehearsed.Votes.Release()
 		s.hall.Rehearse(rehearsed.Votes, kernel.InTurn)
 	}
-	if s.alone {
+	if second == nil {
 		return s.hall.Apply(rehearsed)
 	}
-	before := snapshotOf(s.hall)
-	s.encodeLate(before)
-	if block.Height%2 == 0 && block.Change == nil {
-		s.hall.Books().ReadAhead(block.Batches)
+	if block.Height%2 == 0 {
+		twin.ReadAhead(s.hall, block, kernel.InTurn)
 	}
-	twin := must(hall.Restore(s.hall.Config(), s.host(), before))
-	effects, twins := s.hall.Apply(rehearsed), twin.Apply(block)
-	if !bytes.Equal(snapshotOf(twin), snapshotOf(s.hall)) {
-		s.t.Fatalf("at height %d, a hall that was restored went another way", block.Height)
-	}
-	got, want := linesOf(s.hall, effects), linesOf(twin, twins)
-	for i := range min(len(got), len(want)) {
-		if got[i] != want[i] {
-			s.t.Fatalf("at height %d, a hall that was restored had another effect:\n%s\n%s", block.Height, got[i], want[i])
-		}
+	effects := s.hall.Apply(rehearsed)
+	s.check(second.Apply(block, effects))
+	if second != s.twin {
+		s.check(second.Compare())
 	}
 	return effects
+}
+
+func (s *stage) check(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// twinFor returns the stage's own twin, or else one that has just been restored, or nil. That lasts one block, since a test may reach into the hall before the next.
+func (s *stage) twinFor(block hall.Block) *twin.Twin {
+	if s.twin != nil || s.alone && !s.isSpotChecked(block) {
+		return s.twin
+	}
+	snapshot := snapshotOf(s.hall)
+	if !s.alone {
+		s.encodeLate(snapshot)
+	}
+	return s.newTwin(snapshot)
+}
+
+func (s *stage) newTwin(snapshot []byte) *twin.Twin {
+	second, err := twin.Of(s.hall, snapshot, s.host(), sealOf)
+	s.check(err)
+	return second
+}
+
+// isSpotChecked picks some blocks of a stage that is alone, by a chance that is the same in each run.
+// They get rarer as it goes on. None is empty, or of a stage that is large or is being measured.
+func (s *stage) isSpotChecked(block hall.Block) bool {
+	const mostOpen, firstGap = 64, 16
+	if _, isTest := s.t.(*testing.T); !isTest || s.unverified || len(block.Batches) == 0 || s.hall.Open() > mostOpen {
+		return false
+	}
+	roll := record.Hash("spot check", []byte(s.t.Name()), record.Number(block.Height))
+	if !*twinAlways && binary.BigEndian.Uint64(roll[:])%(firstGap<<s.spotChecks) > 0 {
+		return false
+	}
+	s.spotChecks++
+	return true
 }
 
 // rivalOf returns a proposal that lacks some of a block's batches, and has those of the next.
@@ -74,19 +109,4 @@ func (s *stage) encodeLate(now []byte) {
 		s.t.Fatalf("by height %d, a snapshot had changed before it was encoded", s.hall.Now().Height)
 	}
 	s.late = s.late[1:]
-}
-
-// linesOf always ends with the notices, so of two that differ neither is the other's beginning.
-func linesOf(h *hall.Hall, e hall.Effects) (lines []string) {
-	for _, q := range e.Ended {
-		_, digest := certificate.Encode(q)
-		lines = append(lines, fmt.Sprint("ended ", q.ID, digest))
-	}
-	for _, r := range e.Replies {
-		lines = append(lines, fmt.Sprintf("reply %x %v", record.Encode(r.Receipt()), r.Refusal))
-	}
-	for _, d := range e.Duties {
-		lines = append(lines, fmt.Sprint("duty ", d.Kind, d.To, d.Hearing, d.Subject.Key, d.Subject.Pages, d.LinksDue, d.Relied, d.Hidden, d.Commitment, d.Explain))
-	}
-	return append(lines, fmt.Sprintf("notices %x %v", record.Hash("", record.Encode(view.AppendNotices(nil, h, e))), e.NeedsSeal))
 }

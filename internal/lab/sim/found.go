@@ -10,6 +10,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/lab/liar"
 	"github.com/tallyhall/tallyhall/internal/lab/scenario"
 	"github.com/tallyhall/tallyhall/internal/lab/traffic"
+	"github.com/tallyhall/tallyhall/internal/lab/twin"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/steering"
 )
@@ -22,11 +23,15 @@ func (sim *simulation) found(steer func(*steering.Settings) error) (err error) {
 			return err
 		}
 	}
-	sim.hall, err = hall.New(config, hall.Host{
+	host := hall.Host{
 		Archive: sim.clients,
 		Serves:  func(record.Validator) bool { return true },
 		Host:    accounts.Host{Signed: func(r *record.Request, _ ed25519.PublicKey) bool { return !liar.Forged(r) }},
-	})
+	}
+	sim.hall, err = hall.New(config, host)
+	if err == nil && sim.restartOneIn > 0 {
+		sim.twin, err = twin.Of(sim.hall, twin.Snapshot(sim.hall), host, sim.seal)
+	}
 	if err != nil {
 		return err
 	}
@@ -74,7 +79,7 @@ func (sim *simulation) establish(requests []record.Request) error {
 		if sim.tap != nil {
 			block = sim.tap(block)
 		}
-		effects := sim.hall.Apply(block)
+		effects := sim.apply(block)
 		for _, reply := range effects.Replies {
 			if reply.Refusal != nil {
 				return reply.Refusal

@@ -24,6 +24,8 @@ const (
 type Trial struct {
 	Scenario *scenario.Scenario
 	LogDelay time.Duration
+
+	RestartOneIn int // see [sim.Options]
 }
 
 // Draw makes a whole trial out of one number.
@@ -51,7 +53,7 @@ func Draw(number int64) Trial {
 		vary(d, &d.Policies.Neighbour, d.between(0, 1))
 	}
 	d.Drain = drainFor(d.Scenario, delay)
-	return Trial{d.Scenario, delay}
+	return Trial{Scenario: d.Scenario, LogDelay: delay}
 }
 
 // drainFor is the default drain, stretched as far as the slowest part of the

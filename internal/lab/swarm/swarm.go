@@ -1,6 +1,6 @@
 // Package swarm looks for the scenario that nobody thought of. It draws whole
 // scenarios from numbers, runs each in the simulator, and holds it to what is
-// promised in every world: no violation, no panic, nothing paid twice or short,
+// promised in every world: no violation, no panic, no restored hall that differs, nothing paid twice or short,
 // and no more cheaters paid than the network's published risk allows.
 //
 // The limits on wrong and undetermined answers suppose the default pages and models.
@@ -33,6 +33,9 @@ type Result struct {
 	Failure error          `json:"-"`
 }
 
+// One trial in so many has a second hall, which about doubles its time. That is restored after one block in so many.
+const twinOneIn, restartOneIn = 16, 32
+
 // Run plays the trials of count numbers, one on each core, and hands over their
 // results one at a time, as they finish.
 func Run(ctx context.Context, from int64, count int, each func(Result)) error {
@@ -41,7 +44,11 @@ func Run(ctx context.Context, from int64, count int, each func(Result)) error {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := int64(0); i < int64(count) && ctx.Err() == nil; i++ {
 		group.Go(func() error {
-			result := Draw(from + i).Play(ctx)
+			trial := Draw(from + i)
+			if (from+i)%twinOneIn == 1 {
+				trial.RestartOneIn = restartOneIn
+			}
+			result := trial.Play(ctx)
 			turn.Lock()
 			defer turn.Unlock()
 			if ctx.Err() == nil {
@@ -64,7 +71,7 @@ func (t Trial) Play(ctx context.Context) (result Result) {
 	// Going by way of the YAML proves that the file which is printed replays the run.
 	s, err := scenario.Parse(t.Scenario.YAML())
 	if err == nil {
-		result.Report, err = sim.Run(ctx, s, sim.Options{LogDelay: t.LogDelay, Cores: 1})
+		result.Report, err = sim.Run(ctx, s, sim.Options{LogDelay: t.LogDelay, Cores: 1, RestartOneIn: t.RestartOneIn})
 	}
 	if result.Failure = err; err == nil {
 		result.Failure = failureOf(s, result.Report)
