@@ -107,3 +107,9 @@ Nobody else has checked these yet. See [restored halls](restored-halls.md).
 - The planted fault "a last appeal needs no sure count" replaces the new line of that rule.
 - Test stages now take a published template from the tests' table of parsed ones. So the meter of `cost_test.go` asks for a parser of its own, and still pays for each parse.
 - One trial in 16 of the swarm rehearses its blocks and has a twin. Its scenario, seed and limits are unchanged.
+## The cure of PRESS16
+
+Two cases pinned the dropping of a word after a number, in a field with no unit. Nobody else has checked these changes.
+
+- `TestQuantities` read "4,000 or more people" with no unit. It now reads that under the unit `people`, reads "4,000 or more" with none, and refuses "4 or more lakh".
+- `TestAFigureThatLosesItsBoundOrMultiplierIsAskedForOnceMore` gave "1200 minutes" for a figure that had lost its bound. It now gives "1,200".

@@ -11,6 +11,18 @@ type mending struct {
 // mended has an entry for each. CHANGELOG.md says the same at more length.
 var mended = []mending{
 	{
+		func(b *accounts.Books, p *accounts.Contract) bool {
+			return b.Template(p.Template).Parsed().ReadsByModel()
+		},
+		"These have pages read by a model. An hour with no zone, a rewritten article or a list that may have lost a report can now leave a claim unresolved that was paid or denied",
+	},
+	{
+		func(b *accounts.Books, p *accounts.Contract) bool {
+			return b.Template(p.Template).Parsed().FindsArticlesOfPeriod()
+		},
+		"These now have articles read from all of their period. East of UTC, the reports of its first hours were skipped, so check any that closed on No",
+	},
+	{
 		func(_ *accounts.Books, p *accounts.Contract) bool { return len(p.Moves) > 0 && hasClaimants(p) },
 		"These have claimants, and have been moved. A claimant's consent could set the params of a move that had none, and no longer can. Check their params",
 	},
