@@ -21,6 +21,7 @@
 //	shelf.go      how the books lie on disk
 //	snapshot.go   saving and restoring the state
 //	upgrade_*.go  taking over the books of an earlier release
+//	retrace.go    taking again what a network had sealed before it diverged
 package accounts
 
 import (

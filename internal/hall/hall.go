@@ -15,6 +15,7 @@
 //	foresee.go   the duties of an appeal that has yet to reach the log
 //	snapshot.go  saving and restoring the state
 //	load.go      filling a hall from an upgrade's stream
+//	retrace.go   bringing it up to what a network has sealed, without counting votes
 package hall
 
 import (

@@ -37,6 +37,11 @@ func (k *Kernel) LoadQuestion(r *certificate.Question, size int, was *stream.Que
 		q.state.Lapse = &lapse{Reason: was.Refuting.Reason}
 		q.state.Refuting, q.state.Lapse.Cause = certificate.CarryRefuting(was.Refuting)
 	}
+	k.loadOpen(q)
+}
+
+func (k *Kernel) loadOpen(q *Question) {
+	r := &q.state.Record
 	if r.Status == certificate.Pending {
 		k.state.Census.Pending++
 	} else {

@@ -12,7 +12,7 @@
 //	writing     write.go rows.go
 //	reading     results.go levels.go notices.go records.go files.go sums.go
 //	checking    examine.go checking.go
-//	letting go  expiry.go cold.go limiter.go readers.go
+//	letting go  unsealed.go expiry.go cold.go limiter.go readers.go
 //	an archive  catalog.go packing.go moving.go cursor.go adopting.go
 //	leaping     hole.go
 //	the state   checkpoint.go

@@ -10,6 +10,7 @@
 //	keeping it      keep.go checkpoint.go
 //	readers         archive.go wait.go early.go
 //	checking it     scrub.go scrub_heights.go examine.go fork.go
+//	without replay  load.go retrace.go
 package replica
 
 import (
@@ -25,7 +26,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/opentree"
@@ -66,6 +66,7 @@ type Replica struct {
 	hall   *hall.Hall
 	epoch  atomic.Pointer[Epoch]
 
+	hadApplied  uint64 // the highest height of which the store had anything, when it was opened
 	collector   *seal.Collector
 	link        record.Link       // the last height that needed a seal
 	noticed     record.Digest     // the chain of the notices since then
@@ -131,6 +132,9 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 	}
 	r.verifier, r.Forerunner.Combined = r.collector.Verifier, r.onCombined
 	r.early.heights, r.early.news = map[uint64]*earlyHeight{}, make(chan struct{}, 1)
+	if r.hadApplied, err = s.LastApplied(); err != nil {
+		return nil, err
+	}
 	saved, err := s.Checkpoint()
 	switch {
 	case err != nil:
@@ -229,6 +233,11 @@ func (r *Replica) root(block *Block, d *Decision) error {
 		if err := r.store.Err(); err != nil {
 			return err // The statements rest on what it could not read.
 		}
+	}
+	if err := r.holdToStore(block, d); err != nil {
+		return err
+	}
+	if needsSeal {
 		tree := seal.NewTree(written.Level.Leaves)
 		r.trees.Add(block.Height, tree)
 		r.link = record.Link{Height: block.Height, Root: tree.Root()}
@@ -236,9 +245,6 @@ func (r *Replica) root(block *Block, d *Decision) error {
 		d.Sign = new(r.link)
 	} else {
 		r.responses.noneNeeded(block.Height)
-	}
-	if d.replayed && !slices.Equal(written.Level.Leaves, block.stored) {
-		return r.store.Fail(durable.Corruptf("replaying a block gave another root than the store has"))
 	}
 	return nil
 }
