@@ -19,7 +19,8 @@ const (
 
 // Halted is all that a node serves once it has stopped on purpose: its status,
 // and 503 for the rest. It is healthy, since a restart would change nothing.
-func Halted(status client.NodeStatus) http.Handler {
+// If results is not nil, that is still asked for questions, their records and their exports.
+func Halted(status client.NodeStatus, results http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	reply := func(body any) http.HandlerFunc {
 		return func(w http.ResponseWriter, _ *http.Request) {
@@ -30,6 +31,11 @@ func Halted(status client.NodeStatus) http.Handler {
 	}
 	mux.Handle("GET /v1/status", reply(status))
 	mux.Handle("GET /healthz", reply(map[string]bool{"ok": true}))
+	if results != nil {
+		for _, path := range []string{"", "/record", "/export"} {
+			mux.Handle("GET /v1/questions/{id}"+path, results)
+		}
+	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
 		unsure(errors.New("it has halted: " + status.Halted)).write(w)
 	})

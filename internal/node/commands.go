@@ -31,13 +31,11 @@ func (n *node) serveCommands(ctx context.Context) error {
 	})
 }
 
-// serveHaltedCommands gives backups of the databases, which are closed by now, and refuses all else.
-func (n *node) serveHaltedCommands(ctx context.Context, reason error) error {
+// serveHaltedCommands gives backups, and refuses all else.
+func (n *node) serveHaltedCommands(ctx context.Context, reason error, backUp func(context.Context, custody.Earlier, io.Writer) error) error {
 	refuse := func(context.Context, []byte, io.Writer) error { return fmt.Errorf("the node has halted: %w", reason) }
 	return control.Serve(ctx, n.home, map[string]control.Handler{
-		control.Backup: takingBackups(func(ctx context.Context, earlier custody.Earlier, w io.Writer) error {
-			return custody.BackUpHalted(ctx, n.home, earlier, w)
-		}),
+		control.Backup: takingBackups(backUp),
 		control.HandIn: refuse, control.Vote: refuse, control.Orders: refuse, control.Vouch: refuse, control.Rules: refuse, control.ListBills: refuse,
 	})
 }

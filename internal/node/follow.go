@@ -21,7 +21,7 @@ const (
 
 // inspectBlocks reads the log from the checkpoint on.
 func (n *node) inspectBlocks(ctx context.Context, blocks chan<- *replica.Block) error {
-	if n.isBeforeItsRules() {
+	if n.isBeforeItsRules() || n.divergence.leastSnapshot > 0 {
 		return nil // It is for rescue to get the node going.
 	}
 	for height := n.replica.Now().Height + 1; ; height++ {
@@ -55,13 +55,15 @@ func (n *node) isReplaying(head uint64) bool {
 	switch {
 	case n.donor.Load() == nil:
 		return true
-	case n.replica.Height() >= head:
+	case n.divergence.cause != nil, n.replica.Height() >= head:
 		return false
 	}
 	return n.leastSnapshot() == 0 || !n.peerAtWork.Load()
 }
 
-func (n *node) isAtWork() bool { return n.leastSnapshot() == 0 && n.checkLag() == nil }
+func (n *node) isAtWork() bool {
+	return n.divergence.cause == nil && n.leastSnapshot() == 0 && n.checkLag() == nil
+}
 
 func (n *node) inspect(raw order.Block) (*replica.Block, error) {
 	if n.log.Head() > raw.Height+inspectorLag {

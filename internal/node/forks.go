@@ -92,6 +92,7 @@ func (n *node) hearSeals(peer *mesh.Link) {
 	}
 	if len(theirs.Proofs) == 2 || len(theirs.Proofs) == 1 && mayCompare(n.standing(), theirs) {
 		n.compare(theirs.Proofs...)
+		n.noteProof(theirs.Proofs[0])
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/http"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/epoch"
+	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
@@ -39,13 +41,21 @@ func nextStep(err error) string {
 	case errors.Is(err, order.ErrDisplaced):
 		return "If the other node is yours, run only one of them. If not, the key is stolen: have it replaced."
 	case errors.Is(err, seal.ErrDiverged):
-		return "Check that you run the same release as the others. If you do, and they are working, move data/store out of data/, keep it for the developers, and start the node again."
+		return `If the other validators are working, wait: this node will get their state. If not, leave data/ as it is, and see "After a divergence" in docs/reference/recovery.md.`
 	}
 	return ""
 }
 
 // halted serves the reason for a halt, until ctx ends.
 func (n *node) halted(ctx context.Context, reason error) error {
+	go n.serveHaltedCommands(ctx, reason, func(ctx context.Context, earlier custody.Earlier, w io.Writer) error {
+		return custody.BackUpHalted(ctx, n.home, earlier, w) // Its databases are closed by now.
+	})
+	return n.serveHalted(ctx, reason, nil)
+}
+
+// serveHalted passes reads of results on to a handler, unless that is nil.
+func (n *node) serveHalted(ctx context.Context, reason error, results http.Handler) error {
 	h := n.home
 	status := client.NodeStatus{
 		Network: h.Network.String(), PublicKey: h.Genesis.Seal.Key.String(), Validator: int(h.Settings.Self),
@@ -61,8 +71,7 @@ func (n *node) halted(ctx context.Context, reason error) error {
 		}
 	}()
 	go n.serveMetrics(ctx, http.HandlerFunc(haltedMetrics)) // If it fails, the status still says why.
-	go n.serveHaltedCommands(ctx, reason)
-	return serve(ctx, h.Settings.API, api.ConnectionLimit(), api.Halted(status), h.Settings.TLSCert, h.Settings.TLSKey)
+	return serve(ctx, h.Settings.API, api.ConnectionLimit(), api.Halted(status, results), h.Settings.TLSCert, h.Settings.TLSKey)
 }
 
 // fail does what it can about an error that ends a life of the node.

@@ -32,14 +32,14 @@ func (b backend) SyncAsOf(ctx context.Context, moment time.Time) error {
 	}
 	frontier, isKnown := uint64(0), false
 	return b.level.await(ctx, moment, members, b.outbox.Fence, func(gap time.Duration) bool {
-		if members > mostPolled && b.replica.Height()+leastLag < b.log.Head() {
+		if members > mostPolled && b.heardThrough()+leastLag < b.log.Head() {
 			return false // It could not serve them yet, and a node that lags has no processor to spare.
 		}
 		// Peers that stand below the blocks that this node began with may have given those up.
 		if height, ok := b.log.Frontier(since, gap); ok && height+1 >= b.hadBlocks && (!isKnown || height < frontier) { // A liar may have been the first to answer.
 			frontier, isKnown = height, true
 		}
-		if isKnown && b.replica.Height() >= frontier && !b.isGivenUp() {
+		if isKnown && b.heardThrough() >= frontier && !b.isGivenUp() {
 			b.level.advance(since)
 			return true
 		}

@@ -41,7 +41,7 @@ func (n *node) logConfig() (order.Config, error) {
 	cfg.ServeLeaver, cfg.Replaying, cfg.Lifetime = n.answerLeaver, n.isReplaying, outbox.Lifetime
 	cfg.Made, cfg.Proposed, cfg.LastCall = n.onBlockMade, n.onProposed, n.onLastCall
 	cfg.Demanded, cfg.Flush = n.onFlooded, func() { n.outbox.Flush() }
-	cfg.CheckSeal, cfg.Lasts = n.replica.CheckSeal, n.replica.Lasts
+	cfg.CheckSeal, cfg.Lasts = n.checkSeal, n.replica.Lasts
 	if n.hooks.Log != nil {
 		n.hooks.Log(&cfg)
 	}

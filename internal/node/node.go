@@ -14,7 +14,7 @@
 //	starting        node.go log.go address.go hooks.go
 //	each block      follow.go timetable.go work.go seals.go epochs.go checkpoints.go records.go archive.go
 //	too far behind  rescue.go backfill.go
-//	when it breaks  damage.go forks.go halt.go
+//	when it breaks  damage.go forks.go halt.go diverged.go
 //	what it serves  serve.go backend.go proofs.go metrics.go commands.go orders.go calls.go transcripts.go
 package node
 
@@ -98,6 +98,7 @@ type node struct {
 	knownRecovery time.Time                 // the last that it knew of when this process began
 	rebuilding    atomic.Bool               // damaged data has been set aside, and it has not caught up since
 	moved         atomic.Pointer[time.Time] // when it last applied a block, or else started
+	divergence    divergence
 	level         level
 	fork          atomic.Pointer[seal.Fork] // the first that is found
 	forked        chan struct{}             // closed by then
@@ -149,12 +150,23 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 	if err != nil {
 		return fail(ctx, logger, err)
 	}
+	var diverged error
+	var leastSnapshot uint64
 	for {
 		n := newNode(h, hooks, logger)
 		n.damagedAt, n.knownRecovery, n.cold, n.archive = damagedAt, recovered, cold, archived
 		n.rebuilding.Store(damaged > 0)
+		n.divergence.cause, n.divergence.leastSnapshot = diverged, leastSnapshot
 		err := n.live(ctx)
+		diverged, leastSnapshot = nil, 0
 		switch {
+		case errors.Is(err, errOutrun):
+			if err := store.DropUnsealed(vfs.Default, h.StoreDir()); err != nil {
+				return fail(ctx, logger, err)
+			}
+			leastSnapshot = n.divergence.newestSeal.Load()
+		case errors.Is(err, seal.ErrDiverged):
+			diverged = err
 		case nextStep(err) != "":
 			return n.halted(ctx, err)
 		case err != nil:
@@ -273,6 +285,9 @@ func (n *node) run(parent context.Context) error {
 		return err
 	}
 	n.had, n.hadBlocks = had, max(had.Applied, n.log.Head())
+	if n.divergence.cause != nil {
+		return n.standBy(parent)
+	}
 
 	parts, ctx := errgroup.WithContext(parent)
 	blocks, previews, toKeep := make(chan *replica.Block, blocksAhead), make(chan *replica.Block, 1), make(chan decided)

@@ -26,7 +26,7 @@ type challenged struct {
 }
 
 func (b backend) Challenge(ctx context.Context, challenge record.Challenge, id record.QuestionID) (api.Prover, error) {
-	if b.replica.SealsStalled() || b.replica.IsClosed() {
+	if b.divergence.cause != nil || b.replica.SealsStalled() || b.replica.IsClosed() {
 		return nil, api.ErrNoProof
 	}
 	sent, err := b.outbox.Challenge(challenge, b.lookFor(id))

@@ -31,6 +31,9 @@ func TestMain(m *testing.M) {
 	if len(os.Args) > 2 && os.Args[1] == "rigged" {
 		log.Fatal(runRigged(os.Args[2]))
 	}
+	if len(os.Args) > 2 && os.Args[1] == "planted" {
+		os.Exit(runPlanted(os.Args[2]))
+	}
 	os.Exit(m.Run())
 }
 
@@ -47,6 +50,10 @@ type network struct {
 func start(t *testing.T) *network { return startWithWindow(t, time.Second) }
 
 func startWithWindow(t *testing.T, window time.Duration) *network {
+	return startWith(t, window, 2*time.Second)
+}
+
+func startWith(t *testing.T, window, checkpointEvery time.Duration) *network {
 	if testing.Short() {
 		t.Skip("starts processes")
 	}
@@ -54,7 +61,7 @@ func startWithWindow(t *testing.T, window time.Duration) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Minute)
 	t.Cleanup(cancel)
 	n := &network{TB: t, ctx: ctx, results: map[string]*client.Question{}}
-	n.options = dev.Options{Dir: t.TempDir(), Validators: 4, AppealWindow: window, CheckpointEvery: 2 * time.Second}
+	n.options = dev.Options{Dir: t.TempDir(), Validators: 4, AppealWindow: window, CheckpointEvery: checkpointEvery}
 	n.up()
 	t.Cleanup(func() {
 		if t.Failed() {

@@ -26,6 +26,9 @@ func (n *node) leastSnapshot() uint64 {
 	if n.log.Stranded() {
 		return n.log.Head() + 1
 	}
+	if n.divergence.leastSnapshot > 0 {
+		return max(n.divergence.leastSnapshot, n.log.Base())
+	}
 	if base := n.log.Base(); base > n.replica.Now().Height+1 {
 		return base // the store is older than the log beside it
 	}
@@ -53,7 +56,7 @@ func (n *node) rescue(ctx context.Context) error {
 		if n.leastSnapshot() == 0 {
 			continue
 		}
-		n.logger.Warn("the next block has been pruned; asking for a snapshot", "height", n.replica.Now().Height)
+		n.logger.Warn("the next block has been pruned, or does not replay; asking for a snapshot", "height", n.replica.Now().Height)
 		epochs := n.log.Epochs()
 		asker, err := n.newFetcher(epochs[len(epochs)-1].Members)
 		if err != nil {

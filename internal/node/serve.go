@@ -22,6 +22,11 @@ const operatorConnections = 64
 
 func (n *node) serveAPI(ctx context.Context) error {
 	h := n.home
+	return serve(ctx, h.Settings.API, api.ConnectionLimit(), n.newAPI(), h.Settings.TLSCert, h.Settings.TLSKey)
+}
+
+func (n *node) newAPI() http.Handler {
+	h := n.home
 	handler := api.New(api.Config{
 		Network: h.Network, PublicKey: h.Genesis.Seal.Key, Self: h.Settings.Self,
 		SiteRate: n.pages.Rate, DefaultRate: web.DefaultRate, DefaultMaxRate: web.DefaultMaxRate,
@@ -31,7 +36,7 @@ func (n *node) serveAPI(ctx context.Context) error {
 	if n.hooks.HTTP != nil {
 		handler = n.hooks.HTTP(handler)
 	}
-	return serve(ctx, h.Settings.API, api.ConnectionLimit(), handler, h.Settings.TLSCert, h.Settings.TLSKey)
+	return handler
 }
 
 func serve(ctx context.Context, addr string, connections int, handler http.Handler, certFile, keyFile string) error {

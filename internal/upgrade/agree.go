@@ -32,6 +32,7 @@ type agreement struct {
 	stop  *recovery.Run
 	epoch *epoch.Epoch
 	level store.Level // that is to be sealed
+	from  uint64      // the height of the checkpoint that it was made from
 }
 
 // A word is what one validator posts at one step.
@@ -62,7 +63,7 @@ func (a *agreement) reach(ctx context.Context) error {
 		return err
 	}
 	bound, wanted := a.Home.Settings.Upgrade, home.Upgrade{Rules: home.Version, Height: a.level.Height, Root: a.root().String()}
-	if bound.Rules == wanted.Rules && bound != wanted {
+	if bound.Rules == wanted.Rules && bound != wanted && bound.Height > a.from {
 		return fmt.Errorf("this validator has consented to another upgrade, at block %d; finish that one, with the same release and the same validators", bound.Height)
 	}
 	if err := a.fence(wanted); err != nil {
@@ -77,7 +78,7 @@ func (r *Run) fence(upgrade home.Upgrade) error {
 	if err := r.Home.SaveSettings(); err != nil {
 		return err
 	}
-	if format, err := oldFormat(r.Home); format != legacy.Format1 {
+	if format, err := home.FormatOf(r.Home.Data()); format != legacy.Format1 {
 		return err
 	}
 	return convertFiles(r.Home)

@@ -16,12 +16,28 @@ type conversion struct {
 	*replica.Loader
 	store  *store.Store
 	report *Report
+	from   uint64 // the height of the old checkpoint
 }
 
 // convert makes the state that the log is to go on from, after the block at height. Every node comes to the same bytes.
-func (r *Run) convert(ctx context.Context, old *source, work workingCopy, height uint64) (_ *conversion, err error) {
+func (r *Run) convert(ctx context.Context, old *source, work workingCopy, height uint64) (*conversion, error) {
+	head := old.Head
+	head.Now.Height, head.Now.Unix, head.Elapsed.Sealed = height, old.sealed.Total.Unix, height
+	c, err := r.load(ctx, old, work, head)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Finish(rulesStatement()); err != nil {
+		_ = c.store.Close() // It is only a copy.
+		return nil, err
+	}
+	return c, nil
+}
+
+// load fills a new hall from the old checkpoint.
+func (r *Run) load(ctx context.Context, old *source, work workingCopy, head stream.Head) (_ *conversion, err error) {
 	r.Say("Converting the checkpoint of block %d.", old.Head.Now.Height)
-	c := &conversion{report: newReport(old)}
+	c := &conversion{report: newReport(old), from: old.Head.Now.Height}
 	if c.store, err = work.newStore(old.store); err != nil {
 		return nil, err
 	}
@@ -30,8 +46,6 @@ func (r *Run) convert(ctx context.Context, old *source, work workingCopy, height
 			_ = c.store.Close() // It is only a copy.
 		}
 	}()
-	head := old.Head
-	head.Now.Height, head.Now.Unix, head.Elapsed.Sealed = height, old.sealed.Total.Unix, height
 	if c.Loader, err = replica.NewLoader(r.Home.Network, r.Home.Genesis, c.store, head, old.link); err != nil {
 		return nil, err
 	}
@@ -60,7 +74,7 @@ func (r *Run) convert(ctx context.Context, old *source, work workingCopy, height
 			return nil, err
 		}
 	}
-	return c, c.Finish(rulesStatement())
+	return c, nil
 }
 
 // progress returns a function to call for each item. It says how many there have been, every few seconds.

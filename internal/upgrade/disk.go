@@ -37,12 +37,12 @@ type workingCopy struct {
 }
 
 // These are within the data, which may be a disk of its own.
-func workDir(h *home.Home) string  { return filepath.Join(h.Data(), "upgrading") }
+func workDir(h *home.Home) string  { return filepath.Join(h.Data(), home.WorkDir) }
 func trialDir(h *home.Home) string { return filepath.Join(h.Data(), "upgrade-trial") }
 
 // OldData is where the latest upgrade has left the old data, for its operator to remove.
 func OldData(h *home.Home) (dir string) {
-	for _, format := range legacy.Formats {
+	for _, format := range slices.Concat(legacy.Formats, []int{home.Format}) {
 		if exists(asideDir(h, format)) {
 			dir = asideDir(h, format)
 		}
@@ -61,7 +61,7 @@ func (w workingCopy) path(names ...string) string {
 func (w workingCopy) clear() error {
 	if custody.Copies(w.home) > 0 { // It may be the only copy, and a later start would take it back unconverted.
 		return errors.New("data has been set aside in a folder named damaged, and not yet replaced\nLet the old program rebuild it from its peers first. " +
-			"If none has a store left, bring the network back as step 2 of docs/UPGRADING.md says. If the others have upgraded, move that folder to a safe place")
+			"If none has a store left, see \"After a divergence\" in docs/reference/recovery.md. If the others have upgraded, move that folder to a safe place")
 	}
 	if err := cmp.Or(checkLinks(w.home.StoreDir()), checkLinks(w.home.LogDir())); err != nil {
 		return err

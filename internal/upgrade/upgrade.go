@@ -23,6 +23,7 @@
 //
 //	upgrade.go      one operator's steps
 //	latecomer.go    those of one who took no part
+//	diverged.go     those after a divergence, when no stop is quiet; lastseals.go finds what had been sealed by then
 //	source.go       opening the old data
 //	quiet.go        checking that the stop was quiet
 //	history.go      from the old database of results to segments
@@ -43,10 +44,12 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/tallyhall/tallyhall/internal/epoch"
 	"github.com/tallyhall/tallyhall/internal/node/custody"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/node/recovery"
 	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 )
@@ -63,6 +66,9 @@ type Run struct {
 	Home    *home.Home
 	Folder  string
 	Without []int // the validators that are down, and will join afterward
+
+	// Divergence is nil unless the validators have come to different states. Their data may then be in this program's format.
+	Divergence *Divergence
 
 	// Say is told of each step, and of the progress of long ones.
 	Say func(format string, args ...any)
@@ -95,6 +101,9 @@ func (r *Run) Do(ctx context.Context) (*Certificate, *Report, error) {
 	}
 	defer lock.Close()
 	format, err := oldFormat(r.Home)
+	if r.Divergence != nil {
+		format, err = r.reclaim(ctx)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -135,6 +144,9 @@ func (r *Run) prepare(ctx context.Context, work workingCopy) (report *Report, er
 }
 
 func (r *Run) takePart(ctx context.Context, work workingCopy) (*Certificate, *Report, error) {
+	if r.Divergence != nil {
+		return r.takePartDiverged(ctx, work)
+	}
 	log, err := work.log()
 	if err != nil {
 		return nil, nil, err
@@ -149,10 +161,7 @@ func (r *Run) takePart(ctx context.Context, work workingCopy) (*Certificate, *Re
 		return nil, nil, err
 	}
 
-	stop := &recovery.Run{
-		Home: r.Home, Log: log, Folder: r.Folder, Without: r.Without, Planned: true,
-		Waiting: func(what string) { r.Say("Waiting for %s.", what) },
-	}
+	stop := r.newStop(log)
 	plan, err := r.plan(ctx, stop, old, tail)
 	if err != nil {
 		return nil, nil, err
@@ -162,8 +171,19 @@ func (r *Run) takePart(ctx context.Context, work workingCopy) (*Certificate, *Re
 		return nil, nil, err
 	}
 	defer converted.store.Close()
+	return r.goOn(ctx, stop, plan, converted, old.epoch, old.link)
+}
 
-	a := agreement{Run: r, stop: stop, epoch: old.epoch, level: converted.Level}
+func (r *Run) newStop(log order.Config) *recovery.Run {
+	return &recovery.Run{
+		Home: r.Home, Log: log, Folder: r.Folder, Without: r.Without, Planned: true,
+		Waiting: func(what string) { r.Say("Waiting for %s.", what) },
+	}
+}
+
+// goOn has the validators of an epoch agree on the new state, seal it as the next after a link, and restart the log.
+func (r *Run) goOn(ctx context.Context, stop *recovery.Run, plan recovery.Plan, converted *conversion, e *epoch.Epoch, link record.Link) (*Certificate, *Report, error) {
+	a := agreement{Run: r, stop: stop, epoch: e, level: converted.Level, from: converted.from}
 	if err := a.reach(ctx); err != nil {
 		return nil, nil, err
 	}
@@ -174,7 +194,7 @@ func (r *Run) takePart(ctx context.Context, work workingCopy) (*Certificate, *Re
 	if err := order.KeepOnlyLast(stop.Log, plan.Recovery, plan.Posted); err != nil {
 		return nil, nil, err
 	}
-	certificate, err := a.certify(ctx, old.link)
+	certificate, err := a.certify(ctx, link)
 	if err != nil {
 		return nil, nil, err
 	}

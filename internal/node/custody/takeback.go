@@ -23,6 +23,19 @@ const pardonMark = "TAKEN-BACK"
 // Settle comes before the databases are opened. It sets aside those that have been marked, and
 // takes back any store that was set aside, is sound, and has more than the one in use.
 func Settle(ctx context.Context, h *home.Home, logger *slog.Logger) error {
+	return settle(ctx, h, logger, aside.hasRelapsed)
+}
+
+// Reclaim is [Settle] for a network that has diverged. An earlier release took a sound store for damaged if its log did
+// not replay, so it also takes back one that has relapsed. All else that was set aside is then kept for good.
+func Reclaim(ctx context.Context, h *home.Home, logger *slog.Logger) error {
+	if err := settle(ctx, h, logger, func(aside) bool { return false }); err != nil {
+		return err
+	}
+	return KeepDamaged(h)
+}
+
+func settle(ctx context.Context, h *home.Home, logger *slog.Logger, isHopeless func(aside) bool) error {
 	for _, dir := range databases(h) {
 		if err := finishMoves(dir); err != nil {
 			return err
@@ -37,14 +50,14 @@ func Settle(ctx context.Context, h *home.Home, logger *slog.Logger) error {
 		if !a.isStore {
 			continue
 		}
-		if err := a.reconsider(ctx, h, logger.With("dir", a.dir)); err != nil {
+		if err := a.reconsider(ctx, h, logger.With("dir", a.dir), isHopeless(a)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (a aside) reconsider(ctx context.Context, h *home.Home, logger *slog.Logger) error {
+func (a aside) reconsider(ctx context.Context, h *home.Home, logger *slog.Logger, isHopeless bool) error {
 	reach, err := reachOf(a.dir)
 	if err != nil {
 		logger.Warn("a store that was set aside cannot be taken back", "error", err)
@@ -55,7 +68,7 @@ func (a aside) reconsider(ctx context.Context, h *home.Home, logger *slog.Logger
 		return a.keep()
 	}
 	inUse, _ := reachOf(h.StoreDir()) // What cannot be read is worth nothing.
-	if !hasMore(reach, inUse) || a.hasRelapsed() {
+	if !hasMore(reach, inUse) || isHopeless {
 		return nil
 	}
 	logger.Info("reading all of a store that was set aside, to take it back if it is sound")

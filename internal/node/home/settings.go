@@ -68,7 +68,7 @@ type Settings struct {
 	LogFormat LogFormat  `json:"log_format,omitempty"`
 }
 
-// An Upgrade is the one that a validator has consented to. It consents to no other for the same rules.
+// An Upgrade is the one that a validator has consented to. It consents to no other until it has a checkpoint from that height on.
 type Upgrade struct {
 	Rules  int    `json:"rules"`
 	Height uint64 `json:"height"` // of the last block under the earlier ones

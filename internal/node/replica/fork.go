@@ -50,3 +50,9 @@ func (r *Replica) proveLink(height uint64) (*seal.Proof, error) {
 	}
 	return r.prove(from, height, 0, record.Encode(record.Statement{Link: &link}))
 }
+
+// IsGenuine reports whether the network has sealed a proof.
+func (r *Replica) IsGenuine(proof seal.Proof) bool {
+	_, err := r.verifier.Verify(proof)
+	return err == nil
+}

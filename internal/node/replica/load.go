@@ -6,7 +6,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/record"
@@ -63,7 +62,7 @@ func NewLoader(network record.Network, genesis *home.Genesis, s *store.Store, he
 	r.link, r.last.logBytes = link, head.LogBytes
 	r.ended.Store(head.Ended)
 	r.logBytes.Store(head.LogBytes)
-	loader, err := hall.NewLoader(r.Epoch().Hall, hall.Host{Archive: archive{r}, Host: accounts.Host{Shelf: s.Shelf}}, head)
+	loader, err := hall.NewLoader(r.Epoch().Hall, r.host(0), head)
 	if err != nil {
 		return nil, err
 	}

@@ -116,16 +116,7 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 	r.epoch.Store(r.ahead.Load())
 	r.latest.Store(nothingPending(0))
 	r.trees, _ = lru.New[uint64, *seal.Tree](recentTrees) // fails only for a size below 1
-	host := hall.Host{
-		Archive: archive{r},
-		Serves:  func(v record.Validator) bool { return v == self },
-		Host: accounts.Host{
-			Shelf: s.Shelf, Spread: onEveryCore,
-			Signed: func(request *record.Request, key ed25519.PublicKey) bool {
-				return r.signed(r.applying, request, key)
-			},
-		},
-	}
+	host := r.host(self)
 	var err error
 	if r.collector, err = seal.NewCollector(network, genesis.Seal); err != nil {
 		return nil, fmt.Errorf("the genesis: %w", err)
@@ -145,6 +136,19 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 		err = r.restore(saved, host)
 	}
 	return r, err
+}
+
+func (r *Replica) host(self record.Validator) hall.Host {
+	return hall.Host{
+		Archive: archive{r},
+		Serves:  func(v record.Validator) bool { return v == self },
+		Host: accounts.Host{
+			Shelf: r.store.Shelf, Spread: onEveryCore,
+			Signed: func(request *record.Request, key ed25519.PublicKey) bool {
+				return r.signed(r.applying, request, key)
+			},
+		},
+	}
 }
 
 // Apply decides the next block and keeps it. After an error the replica must not be used.

@@ -28,6 +28,7 @@ import (
 var (
 	restartsFrom  = flag.Int("restarts.from", 0, "the first seed of the test of restarts")
 	restartsSeeds = flag.Int("restarts.n", 3, "how many logs the test of restarts tries")
+	retraceEvery  = flag.Int("restarts.retrace", 137, "after how many blocks that test recovers a copy of the network, as if it had diverged")
 )
 
 const restartsTemplate = `
@@ -236,6 +237,7 @@ func followAndRestart(t *testing.T, seed uint64) {
 	var frozen iter.Seq[[]byte]
 	var frozenAt, restarts, adoptions, paid int
 	var most kernel.Census
+	asked := map[uint64][]record.QuestionID{} // by height
 	for height := 1; height <= 400; height++ {
 		for range one(0, 1, 1, 4) * min(height-1, 1) {
 			act()
@@ -255,6 +257,14 @@ func followAndRestart(t *testing.T, seed uint64) {
 			s.must(s.Save(applied.Checkpoint))
 		}
 		states = append(states, snapshotOf(s.hall))
+		for _, reply := range applied.Effects.Replies {
+			if reply.Kind == record.Ask && reply.Refusal == nil {
+				asked[uint64(height)] = append(asked[uint64(height)], reply.Question)
+			}
+		}
+		if height%*retraceEvery == 0 {
+			s.checkRetracing(asked)
+		}
 
 		effects := plain.Apply(applied.Block)
 		for _, q := range effects.Ended {

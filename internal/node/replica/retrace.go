@@ -10,6 +10,8 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/node/home"
+	"github.com/tallyhall/tallyhall/internal/opentree"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
@@ -23,8 +25,8 @@ import (
 type Retraced struct {
 	// Unheard are the acknowledged appeals of answers that came after the checkpoint, and are not final. Those questions are heard afresh.
 	Unheard []UnheardAppeal `json:"unheard_appeals,omitempty"`
-	// Untaken counts, by height, the receipts whose requests the books would not take again.
-	Untaken map[uint64]int `json:"untaken_requests,omitempty"`
+	// Untaken are the heights with a receipt whose request the books would not take again.
+	Untaken []uint64 `json:"untaken_in_blocks,omitempty"`
 }
 
 // An UnheardAppeal is one that its application may want to file again.
@@ -38,38 +40,38 @@ type retracer struct {
 	*Replica
 	Retraced
 	retracing *hall.Retracing
-	vouched   uint64            // the height that has the checkpoint's leaf
+	sealed    uint64 // the store's last
+	last      store.Level
+	vouching  record.Digest     // the checkpoint's leaf
 	waiting   []*record.Request // from the last block
 	refused   []*record.Request
 	taken     map[record.Digest]bool
 }
 
-// Retrace brings a replica that has just been opened up to its store's last seal. It needs the log from the checkpoint's own block,
-// and goes on through a height, if that is later. It changes nothing on the disk. The replica can then be read, but takes no block.
-func (r *Replica) Retrace(block func(height uint64) (order.Block, error), through uint64) (Retraced, error) {
-	label, err := labelOf(r.store)
-	if err != nil {
-		return Retraced{}, err
-	}
-	return r.retrace(block, label.Proof.Height, through, through)
-}
-
-// retrace reads no block above lastRead, and leaves the hall at the height end.
-func (r *Replica) retrace(read func(uint64) (order.Block, error), vouched, lastRead, end uint64) (Retraced, error) {
+// Retrace brings a replica that has just been opened up to its store's last seal, and on to the height of last. It needs the log
+// from the checkpoint's own block to there. If last has leaves, which the store lacks, the requests that those acknowledge are taken too.
+// It changes nothing on the disk. The replica can then be read, but takes no block.
+func (r *Replica) Retrace(read func(height uint64) (order.Block, error), last store.Level) (Retraced, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	sealed, err := r.store.LastSealed()
 	if err != nil {
 		return Retraced{}, err
 	}
-	from, at := r.hall.Now().Height, time.UnixMilli(r.hall.Now().Unix)
-	t := &retracer{Replica: r, retracing: r.hall.Retrace(), vouched: vouched, taken: map[record.Digest]bool{}}
-	r.applying = new(Block)
-	for height := max(from, 1); height <= lastRead; height++ {
+	from := r.hall.Now().Height
+	t := &retracer{Replica: r, retracing: r.hall.Retrace(), sealed: sealed, last: last, taken: map[record.Digest]bool{}}
+	label, err := labelOf(r.store)
+	if err != nil {
+		return Retraced{}, err
+	}
+	t.vouching, r.applying = seal.Leaf(label.Proof.Statement), new(Block)
+	for height := max(from, 1); height <= last.Height; height++ {
 		raw, err := read(height)
 		if err != nil {
 			return t.Retraced, fmt.Errorf("read block %d of the log: %w", height, err)
 		}
 		next := raw
-		if height < lastRead {
+		if height < last.Height {
 			next, err = read(height + 1)
 		}
 		if raw.Epoch != nil && height > from {
@@ -80,10 +82,9 @@ func (r *Replica) retrace(read func(uint64) (order.Block, error), vouched, lastR
 		}
 		if block := r.Inspect(raw); height == from {
 			t.waiting = requestsOf(block)
-		} else if err := t.take(block, next.Time, height <= sealed); err != nil {
+		} else if err := t.take(block, next.Time); err != nil {
 			return t.Retraced, fmt.Errorf("at block %d: %w", height, err)
 		}
-		at = raw.Time
 	}
 	for _, request := range slices.Concat(t.refused, t.waiting) {
 		if !t.taken[request.Digest()] {
@@ -94,11 +95,34 @@ func (r *Replica) retrace(read func(uint64) (order.Block, error), vouched, lastR
 		id, _ := record.ParseQuestionID(a.Question) // It had a receipt.
 		return !t.retracing.IsOpen(id)
 	})
-	t.retracing.Reach(max(end, from), at, nil)
 	t.retracing.Finish()
 	r.applying = nil
 	r.latest.Store(nothingPending(r.hall.Now().Height))
 	return t.Retraced, r.store.Err()
+}
+
+// OpenLoader is [NewLoader] for a store that has its state in this program's format. It is given no entries.
+func OpenLoader(network record.Network, genesis *home.Genesis, s *store.Store) (*Loader, error) {
+	r, err := Open(network, genesis, 0, s)
+	if err != nil {
+		return nil, err
+	}
+	return &Loader{replica: r, hall: &hall.Loader{Hall: r.hall}}, nil
+}
+
+// Retrace is [Replica.Retrace], after which the loader's checkpoint will link to the store's last seal, and await no other.
+func (l *Loader) Retrace(read func(height uint64) (order.Block, error), last store.Level, link record.Link) (Retraced, error) {
+	r := l.replica
+	retraced, err := r.Retrace(read, last)
+	if err != nil {
+		return retraced, err
+	}
+	r.link, r.noticed, r.lobby, r.openTree = link, record.Digest{}, lobby{}, opentree.New(opentree.Depth, r.archived)
+	if r.ids, err = r.store.SumIDs(r.ended.Load(), func() error { return nil }); err != nil {
+		return retraced, err
+	}
+	r.collector, err = seal.NewCollector(r.network, r.Epoch().Seal)
+	return retraced, err
 }
 
 func requestsOf(block *Block) (requests []*record.Request) {
@@ -111,7 +135,7 @@ func requestsOf(block *Block) (requests []*record.Request) {
 }
 
 // take gives the hall what a block has sealed. next is the time of the block after it.
-func (t *retracer) take(block *Block, next time.Time, isSealed bool) (err error) {
+func (t *retracer) take(block *Block, next time.Time) (err error) {
 	var change *hall.Change
 	if block.Epoch != t.Epoch() {
 		if change, err = t.begin(block.Epoch); err != nil {
@@ -121,7 +145,7 @@ func (t *retracer) take(block *Block, next time.Time, isSealed bool) (err error)
 	}
 	t.retracing.Reach(block.Height, block.Time, change)
 	var level store.Level
-	if isSealed {
+	if block.Height <= t.sealed {
 		if level, err = t.store.Level(block.Height); err != nil && !errors.Is(err, store.ErrNoLevel) {
 			return err
 		}
@@ -136,7 +160,15 @@ func (t *retracer) take(block *Block, next time.Time, isSealed bool) (err error)
 			return err
 		}
 	}
-	t.takeRequests(block, next, t.receiptsIn(level, len(results)))
+	if block.Height > t.sealed && block.Height == t.last.Height {
+		t.takeRequests(block, next, receiptsIn(t.last, nil))
+		return nil
+	}
+	left := receiptsIn(level, results)
+	delete(left, t.vouching)
+	if others := t.takeRequests(block, next, left); min(len(left), others) > 0 {
+		t.Untaken = append(t.Untaken, block.Height)
+	}
 	for _, result := range results {
 		if err := t.takeResult(result); err != nil {
 			return err
@@ -148,22 +180,22 @@ func (t *retracer) take(block *Block, next time.Time, isSealed bool) (err error)
 // receipts counts the leaves that have yet to be matched with requests.
 type receipts map[record.Digest]int
 
-// receiptsIn goes by the order of [Replica.state]. The leaf of a later checkpoint, which was not saved, passes for a receipt.
-func (t *retracer) receiptsIn(level store.Level, results int) receipts {
-	const before = 2     // the link and the total
-	after := results + 1 // and the tree of open questions
-	if level.Height == t.vouched {
-		after++
+// receiptsIn goes by the order of [Replica.state]. In a level with no results, a checkpoint's leaf passes for a receipt.
+func receiptsIn(level store.Level, results []store.Result) receipts {
+	const first = 2              // after the link and the total
+	end := len(level.Leaves) - 1 // which is the tree of open questions
+	if len(results) > 0 {
+		end = results[0].Leaf
 	}
 	found := receipts{}
-	for i := before; i < len(level.Leaves)-after; i++ {
+	for i := first; i < end; i++ {
 		found[level.Leaves[i]]++
 	}
 	return found
 }
 
-// takeRequests goes in the order of the [lobby]: first those that waited from the last block.
-func (t *retracer) takeRequests(block *Block, next time.Time, left receipts) {
+// takeRequests goes in the order of the [lobby]: first those that waited from the last block. It returns how many it has not taken.
+func (t *retracer) takeRequests(block *Block, next time.Time, left receipts) int {
 	isSealed := func(reply accounts.Reply) bool {
 		if reply.Period != nil {
 			reply.Period.Last = t.lastOf[reply.Period.Owner]
@@ -191,14 +223,9 @@ func (t *retracer) takeRequests(block *Block, next time.Time, left receipts) {
 			return true
 		})
 	}
-	t.refused = append(t.refused, others(t.waiting, block.Time)...)
-	t.waiting = others(requestsOf(block), next)
-	if len(left) > 0 {
-		if t.Untaken == nil {
-			t.Untaken = map[uint64]int{}
-		}
-		t.Untaken[block.Height] = len(left)
-	}
+	refused := others(t.waiting, block.Time)
+	t.refused, t.waiting = append(t.refused, refused...), others(requestsOf(block), next)
+	return len(refused) + len(t.waiting)
 }
 
 func (t *retracer) takeResult(result store.Result) error {

@@ -1,0 +1,184 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyhall/tallyhall/internal/api/dossier"
+	"github.com/tallyhall/tallyhall/internal/certificate"
+	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/order"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
+	"github.com/tallyhall/tallyhall/internal/store"
+)
+
+// Its hall miscounts once, so that its checkpoint and its log no longer lead to its results.
+func TestAReplayThatDiffersReplacesNothing(t *testing.T) {
+	for _, late := range []bool{true, false} {
+		s := newStory(t).patient(time.Second)
+		s.genesis.CheckpointEvery = time.Hour
+		s.Replica = s.open(s.disk)
+		s.found()
+		s.hall.Books().Place("p")
+		for s.block(s.carry(s.ask("k"))); s.EndedCount() == 0 || len(s.Unsealed()) > 0; {
+			s.block(s.votes(nil)...)
+		}
+		want, err := s.History(0, 10, true)
+		s.must(errors.Join(err, s.store.Flush()))
+
+		r := s.open(s.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 0}))
+		for i := 0; err == nil && i < len(s.log); i++ {
+			block := r.Inspect(s.log[i])
+			if late {
+				block, _ = r.InspectLate(s.log[i])
+			}
+			_, err = r.Apply(block)
+		}
+		if !errors.Is(err, seal.ErrDiverged) {
+			t.Fatalf("the replay ended with %v", err)
+		}
+		got, err := r.History(0, 10, true)
+		if s.must(errors.Join(err, r.Scrub(t.Context(), context.Context.Err))); !slices.Equal(record.Encode(got), record.Encode(want)) {
+			t.Errorf("the results are %v, and were %v", got, want)
+		}
+	}
+}
+
+// retraced returns the story as it would go on after a recovery from a divergence, on a copy of its disk.
+func (s *story) retraced() *story {
+	s.must(s.store.Flush())
+	after := &story{TB: s.TB, network: s.network, genesis: s.genesis, keys: s.keys, secrets: s.secrets, log: slices.Clone(s.log), roots: map[uint64]record.Digest{}}
+	after.disk = s.disk.CrashClone(vfs.CrashCloneCfg{})
+	s.must(store.DropUnsealed(after.disk, "store"))
+	db, err := store.Open(after.disk, "store")
+	s.must(err)
+	loader, err := OpenLoader(s.network, s.genesis, db)
+	s.must(err)
+	sealed, err := db.LastSealed()
+	s.must(err)
+	end := uint64(len(s.log))
+	read := func(height uint64) (order.Block, error) { return s.log[height-1], nil }
+	retraced, err := loader.Retrace(read, store.Level{Height: end}, record.Link{Height: sealed, Root: s.roots[sealed]})
+	if s.must(err); retraced.Untaken != nil {
+		s.Fatalf("at height %d, the blocks %v have receipts whose requests were not taken again", end, retraced.Untaken)
+	}
+	s.must(loader.Finish(record.Statement{State: new(record.Digest)}))
+	collector, err := seal.NewCollector(s.network, s.genesis.Seal)
+	s.must(err)
+	root := seal.NewTree(loader.Level.Leaves).Root()
+	collector.Expect(end, root)
+	for v, secret := range s.secrets {
+		collector.Add(record.Validator(v), secret.Sign(s.network, end, root))
+	}
+	seals, _, err := collector.Combine(end)
+	s.must(errors.Join(err, loader.Save(seals[0].Signature), db.Close()))
+	after.Replica = after.open(after.disk)
+	return after
+}
+
+// checkRetracing is for a story that has had these replies at sealed heights. Every acknowledged question must get just one result,
+// whose record verifies, and every policy must know what it has paid.
+func (s *story) checkRetracing(asked map[uint64][]record.QuestionID) {
+	sealed, err := s.store.LastSealed()
+	s.must(err)
+	before, err := s.History(0, 10000, false)
+	s.must(err)
+	after := s.retraced()
+	checkSums(s.TB.(*testing.T), after.hall)
+	var open []record.QuestionID
+	for height, ids := range asked {
+		for _, id := range ids {
+			ended, err := after.Ended(id, false)
+			s.must(err)
+			if isOpen := after.hall.Record(id) != nil; height <= sealed && isOpen == (ended != nil) {
+				s.Fatalf("after block %d, the question from block %d is open: %t, and has ended: %t", len(s.log), height, isOpen, ended != nil)
+			} else if isOpen && !after.hall.Books().Held(after.hall.Record(id).Contract) {
+				open = append(open, id)
+			}
+		}
+	}
+	for blocks := 0; len(open) > 0 || len(after.Unsealed()) > 0 && blocks < 20; blocks++ {
+		if blocks == 2000 {
+			s.Fatalf("after block %d, %d questions never end, such as %+v", len(s.log), len(open), after.hall.Record(open[0]))
+		}
+		after.agreeingBlock()
+		open = slices.DeleteFunc(open, func(id record.QuestionID) bool { return after.hall.Record(id) == nil })
+	}
+	s.must(after.Scrub(s.Context(), context.Context.Err))
+	history, err := after.History(0, 10000, false)
+	if s.must(err); !slices.Equal(record.Encode(history[:len(before)]), record.Encode(before)) && len(before) > 0 {
+		s.Fatalf("after block %d, a result has changed", len(s.log))
+	}
+	after.checkPayments()
+}
+
+// agreeingBlock has every validator do its duties, and find one long closure.
+func (s *story) agreeingBlock() {
+	var entries [][]byte
+	for v, secret := range s.secrets {
+		records := record.Records{Health: []record.Health{{}}}
+		for _, link := range s.Unsealed() {
+			records.Shares = append(records.Shares, secret.Sign(s.network, link.Height, link.Root))
+		}
+		for _, d := range s.hall.Duties(record.Validator(v)) {
+			vote := record.Vote{1}
+			if d.Kind == kernel.Reveal {
+				records.Reveals = append(records.Reveals, record.Reveal{Hearing: d.Hearing, Explanation: &record.Explanation{}})
+				continue
+			} else if template := d.Case.Template(); d.Offered == nil {
+				said, err := template.ParseAnswer([]byte(`{"began":"2027-01-15T07:59:00Z","hours":53,"cause":"gale"}`))
+				s.must(err)
+				vote = template.PackVote(d.Case.VoteOf(said))
+			}
+			records.Commits = append(records.Commits, record.CommitTo(d.Voter(d.To), vote, record.Salt{}))
+		}
+		entries = append(entries, s.entry(v, records))
+	}
+	block := s.next(entries...)
+	block.Time = s.log[len(s.log)-1].Time.Add(time.Second)
+	s.log = append(s.log, block)
+	_, err := s.Apply(s.Inspect(block))
+	s.must(err)
+}
+
+// checkPayments verifies every vote record, and holds what each policy has paid to those.
+func (s *story) checkPayments() {
+	paid, ranks := map[string]int64{}, map[string][]uint64{}
+	s.must(s.store.After(0, func(result store.Result) bool {
+		encoded, err := s.store.Record(result)
+		s.must(err)
+		q, _, err := dossier.Decode(encoded)
+		s.must(err)
+		if err := certificate.Verify(q, certificate.Context{Case: s.hall.Case(q), Roster: s.hall.RosterOf, Seal: s.seed}); err != nil {
+			s.Fatalf("the record of %s, which ended in block %d: %v", q.ID, q.Ended.Height, err)
+		}
+		if q.Position > 0 && slices.Contains(ranks[q.Contract], q.Position) {
+			s.Fatalf("%s has two results at position %d", q.Contract, q.Position)
+		}
+		paid[q.Contract], ranks[q.Contract] = paid[q.Contract]+q.Paid, append(ranks[q.Contract], q.Position)
+		return true
+	}))
+	for id, want := range paid {
+		var got int64
+		for _, revision := range s.hall.Books().Contract(id).History {
+			got += revision.Paid
+		}
+		if got != want {
+			s.Fatalf("%s knows of payments of %d, and its results have paid %d", id, got, want)
+		}
+	}
+}
+
+func (s *story) seed(height uint64) (record.Digest, bool) {
+	signature, err := s.store.Seal(height)
+	if s.must(err); signature == nil {
+		return record.Digest{}, false
+	}
+	return seal.Signature(signature).Seed(), true
+}
