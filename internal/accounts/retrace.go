@@ -18,6 +18,14 @@ func (b *Books) Reach(now Now) {
 	b.Now = now
 }
 
+// Forgive clears every debt for work, as an upgrade does.
+func (b *Books) Forgive() {
+	b.TurnsOwed = 0
+	for _, a := range b.Accounts {
+		a.Asking, a.Holders.Asking, a.Building = 0, 0, 0
+	}
+}
+
 // Retake takes a request again if the network took it, which wasTaken tells from the reply that it would have now.
 // Nothing is charged for it, and nobody lacks room. It reports whether the request has been taken.
 func (b *Books) Retake(r *record.Request, questions Questions, wasTaken func(Reply) bool) bool {

@@ -134,6 +134,7 @@ func (t *Retracing) Finish() {
 	h, now := t.hall, t.hall.clock.Now
 	h.clock = clock{Now: now, Voted: now.Unix, Tick: firstTick, Beat: firstTick}
 	h.books.Reach(h.clock.forBooks())
+	h.books.Forgive()
 	h.kernel = t.interim.Finish()
 	h.steering = steering.New(h.kernel, h.cfg.Steering)
 	h.steering.Timesheet = &h.books.Timesheet

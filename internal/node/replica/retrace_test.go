@@ -50,6 +50,30 @@ func TestAReplayThatDiffersReplacesNothing(t *testing.T) {
 	}
 }
 
+// The network may have paid another sum than this program would, since the fault can be in the payment, and the rules can be older.
+func TestARetracedPolicyHasPaidWhatWasSealed(t *testing.T) {
+	s := newStory(t).patient(time.Second)
+	s.Replica = s.open(s.disk)
+	s.found()
+	r := s.open(vfs.NewMem())
+	for _, raw := range s.log {
+		_, err := r.Apply(r.Inspect(raw))
+		s.must(err)
+	}
+	var ended []*certificate.Question
+	for s.block(s.carry(s.ask("k"))); len(ended) == 0; {
+		ended = s.block(s.votes(nil)...).Effects.Ended
+	}
+	due := ended[0].Paid
+	ended[0].Paid += 4
+	retracing := r.hall.Retrace()
+	s.must(retracing.End(ended[0]))
+	retracing.Finish()
+	if c := r.hall.Books().Contract("p"); due == 0 || c.History[0].Paid != due+4 || c.Balance() != -4 {
+		t.Errorf("after a result that paid 4 more than %d, the policy has paid %d, and owes %d", due, c.History[0].Paid, c.Balance())
+	}
+}
+
 // retraced returns the story as it would go on after a recovery from a divergence, on a copy of its disk.
 func (s *story) retraced() *story {
 	s.must(s.store.Flush())
