@@ -90,6 +90,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [fixed-cost](fixed-cost.md) | Stop polling every member for reads, count most votes past the queue, and use several tellers. |
 | [ordering](ordering.md) | Take entries straight to the next proposers instead of flooding them. Keep CometBFT's consensus, and replace the rest of its node. |
 | [stock-or-ours](stock-or-ours.md) | A stock CometBFT node won the trial at 400 validators, replaced ours, and was removed again. |
+| [divergence](divergence.md) | A node that diverges keeps its store. Operators rebuild the state from receipts and results, and count no vote again. |
 | [recovery](recovery.md) | A mark beside the keys keeps old disks from reviving the log. Operators restart it together, from one disk if need be. |
 | [upgrade](upgrade.md) | A network stops at a checkpoint, and its operators convert that and seal it off the log. A recorded log is the rules' fingerprint. |
 | [upgrade-from-rules-4](upgrade-from-rules-4.md) | Format 6 is read through frozen layouts. What a policy remembers is carried so that it binds no less, and old records keep the checks of their draws and commitments. |

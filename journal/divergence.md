@@ -26,6 +26,7 @@ The store has only the digests of receipts. So each request is considered again,
 - **Clients hold seals that no store has,** since a seal is served before the log brings it. The operators make those seals again from their shares.
 - **The new state needs a height of its own.** If the log ends with a sealed block, there is none. So a halted node still votes on the log, which adds empty blocks.
 - **Rations refused the next claims for seconds,** in the first test on real processes. The books had been charged by the time that had really passed, while the hall's clock had stood still. Debts for work are now forgiven.
+- **Exports no longer verified,** in that same test. A result is sealed with the models that validators had declared, and a declaration has no receipt. Those are now taken again too.
 - **The first planted fault did not show.** It changed only vote records, and a replay takes the leaves of results from the store. All nodes then agree on the replayed state, and nothing halts.
 
 ## What it costs, and what it cannot do

@@ -18,6 +18,13 @@ func (b *Books) Reach(now Now) {
 	b.Now = now
 }
 
+// Regreet takes again the model that a batch names, since results are sealed with that.
+func (b *Books) Regreet(batch *record.Batch) {
+	if batch.Hello && b.isMember(batch.From) {
+		b.noteModel(batch)
+	}
+}
+
 // Forgive clears every debt for work, as an upgrade does.
 func (b *Books) Forgive() {
 	b.TurnsOwed = 0

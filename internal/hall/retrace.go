@@ -34,9 +34,9 @@ func (h *Hall) Retrace() *Retracing {
 	return &Retracing{hall: h, interim: interim, from: h.clock.Now}
 }
 
-// Reach moves on to a later block, which may begin an epoch.
-func (t *Retracing) Reach(height uint64, at time.Time, change *Change) {
-	h := t.hall
+// Reach moves on to a later block, and takes its change of epoch and its greetings.
+func (t *Retracing) Reach(block Block) {
+	h, height, at, change := t.hall, block.Height, block.Time, block.Change
 	h.clock.Now = certificate.Moment{Height: height, Clock: h.clock.Now.Clock + time.Nanosecond, Unix: at.UnixMilli()}
 	t.interim.Reach(h.clock.Now)
 	// Rations go by the time that had really passed, or they would refuse what they once allowed.
@@ -45,6 +45,9 @@ func (t *Retracing) Reach(height uint64, at time.Time, change *Change) {
 		h.cfg = change.Config
 		h.books.Adopt(h.cfg.accounts())
 		t.interim.Change(h.cfg.Roster(), change.NewKeys)
+	}
+	for _, batch := range block.Batches {
+		h.books.Regreet(batch.Batch)
 	}
 }
 

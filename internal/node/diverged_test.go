@@ -117,7 +117,12 @@ func TestANetworkThatDivergesKeepsItsResultsAndGoesOn(t *testing.T) {
 	var paid int64
 	for id, q := range n.results {
 		paid += q.Paid
-		_, err := n.Client.Export(n.ctx, id, func(v *client.Verifier, file []byte) error { _, err := dossier.Verify(v, file); return err })
+		_, err := n.Client.Export(n.ctx, id, func(verifier *client.Verifier, file []byte) error {
+			if _, err := dossier.Verify(verifier, file); err != nil {
+				t.Errorf("the export of %s: %v", id, err)
+			}
+			return nil
+		})
 		n.must(err)
 	}
 	if first := n.results[n.asked[0]]; paid == 0 || paid != first.Award {

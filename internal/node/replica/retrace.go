@@ -136,14 +136,13 @@ func requestsOf(block *Block) (requests []*record.Request) {
 
 // take gives the hall what a block has sealed. next is the time of the block after it.
 func (t *retracer) take(block *Block, next time.Time) (err error) {
-	var change *hall.Change
 	if block.Epoch != t.Epoch() {
-		if change, err = t.begin(block.Epoch); err != nil {
+		if block.Change, err = t.begin(block.Epoch); err != nil {
 			return err
 		}
 		t.epoch.Store(block.Epoch)
 	}
-	t.retracing.Reach(block.Height, block.Time, change)
+	t.retracing.Reach(block.Block)
 	var level store.Level
 	if block.Height <= t.sealed {
 		if level, err = t.store.Level(block.Height); err != nil && !errors.Is(err, store.ErrNoLevel) {

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -54,15 +55,19 @@ func TestAReplayThatDiffersReplacesNothing(t *testing.T) {
 func TestARetracedPolicyHasPaidWhatWasSealed(t *testing.T) {
 	s := newStory(t).patient(time.Second)
 	s.Replica = s.open(s.disk)
-	s.found()
+	s.agreeingBlock(s.carry(
+		s.request(record.Publish, "", "", fmt.Sprintf(restartsTemplate, "plain", "", "", "")),
+		s.request(record.Create, "", "plain", `[{"id":"p","params":{"threshold":48,"payout":10,"cover":99,"place":"x"},"cover":{"from":"2027-01-01T00:00:00Z"}}]`),
+	))
+	s.agreeingBlock()
 	r := s.open(vfs.NewMem())
 	for _, raw := range s.log {
 		_, err := r.Apply(r.Inspect(raw))
 		s.must(err)
 	}
 	var ended []*certificate.Question
-	for s.block(s.carry(s.ask("k"))); len(ended) == 0; {
-		ended = s.block(s.votes(nil)...).Effects.Ended
+	for s.agreeingBlock(s.carry(s.ask("k"))); len(ended) == 0 && len(s.log) < 100; {
+		ended = s.agreeingBlock().Effects.Ended
 	}
 	due := ended[0].Paid
 	ended[0].Paid += 4
@@ -143,8 +148,7 @@ func (s *story) checkRetracing(asked map[uint64][]record.QuestionID) {
 }
 
 // agreeingBlock has every validator do its duties, and find one long closure.
-func (s *story) agreeingBlock() {
-	var entries [][]byte
+func (s *story) agreeingBlock(entries ...[]byte) Applied {
 	for v, secret := range s.secrets {
 		records := record.Records{Health: []record.Health{{}}}
 		for _, link := range s.Unsealed() {
@@ -165,10 +169,13 @@ func (s *story) agreeingBlock() {
 		entries = append(entries, s.entry(v, records))
 	}
 	block := s.next(entries...)
-	block.Time = s.log[len(s.log)-1].Time.Add(time.Second)
+	if block.Time = time.Unix(1_800_000_000, 0); len(s.log) > 0 {
+		block.Time = s.log[len(s.log)-1].Time.Add(time.Second)
+	}
 	s.log = append(s.log, block)
-	_, err := s.Apply(s.Inspect(block))
+	applied, err := s.Apply(s.Inspect(block))
 	s.must(err)
+	return applied
 }
 
 // checkPayments verifies every vote record, and holds what each policy has paid to those.
@@ -181,6 +188,10 @@ func (s *story) checkPayments() {
 		s.must(err)
 		if err := certificate.Verify(q, certificate.Context{Case: s.hall.Case(q), Roster: s.hall.RosterOf, Seal: s.seed}); err != nil {
 			s.Fatalf("the record of %s, which ended in block %d: %v", q.ID, q.Ended.Height, err)
+		}
+		var sealed record.Statement
+		if s.must(record.Decode(result.Statement, &sealed)); *sealed.Grounds != new(dossier.Digester).Digest(s.hall, q) {
+			s.Fatalf("the terms of %s are not those that were sealed", q.ID)
 		}
 		if q.Position > 0 && slices.Contains(ranks[q.Contract], q.Position) {
 			s.Fatalf("%s has two results at position %d", q.Contract, q.Position)
