@@ -26,12 +26,15 @@ import (
 const PassphraseVariable = "TALLYHALL_PASSPHRASE_FILE"
 
 const (
-	vaultFile = "vault.age"
-	ageHeader = "age-encryption.org/"
+	vaultFile   = "vault.age"
+	ageHeader   = "age-encryption.org/"
+	draftSuffix = ".new" // see [durable.Replace]
 )
 
 // ErrNoPassphrase means that [PassphraseVariable] is not set.
 var ErrNoPassphrase = errors.New("set $" + PassphraseVariable + " to the name of a file that holds the passphrase")
+
+var errWrongPassphrase = errors.New("the passphrase is wrong")
 
 var unlocked sync.Map // *age.X25519Identity, by the content of its vault
 
@@ -73,7 +76,7 @@ func decrypting(r io.Reader) (io.Reader, error) {
 	}
 	plain, err := age.Decrypt(r, identity)
 	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
-		return nil, errors.New("the passphrase is wrong")
+		return nil, errWrongPassphrase
 	}
 	return plain, err
 }
@@ -227,6 +230,14 @@ func rewriteSecrets(dir string, write func(name string, secret json.RawMessage) 
 	if err != nil {
 		return err
 	}
+	var drafts error // that a crash or a full disk has left
+	for _, name := range names {
+		drafts = errors.Join(drafts, destroy(filepath.Join(dir, strings.TrimSuffix(name, draftSuffix)+draftSuffix)))
+	}
+	if drafts != nil {
+		return drafts
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, draftSuffix) })
 	secrets := make([]json.RawMessage, len(names))
 	for i, name := range names {
 		if err := ReadSecret(dir, name, &secrets[i]); err != nil {
@@ -258,5 +269,6 @@ func secretFiles(dir string) (names []string, _ error) {
 // IsLocked reports whether the keys are encrypted, and the passphrase at hand does not open them.
 func (h *Home) IsLocked() bool {
 	_, err := openVault(h.Dir)
-	return err != nil
+	_, unread := passphrase()
+	return err != nil && unread != nil || errors.Is(err, errWrongPassphrase)
 }
