@@ -174,11 +174,18 @@ func (n *node) awaitRecords(ctx context.Context) error {
 // The log tells that only of its own blocks, which may have been lost.
 func (n *node) watchForRecoveries(ctx context.Context) error {
 	for ; ctx.Err() == nil; sleep(ctx, rescueInterval) {
-		if n.isGivenUp() {
-			return fmt.Errorf("this node's store has come to block %d, and %w", n.had.Applied, order.ErrGivenUp)
+		if err := n.checkNotGivenUp(); err != nil {
+			return err
 		}
 	}
 	return ctx.Err()
+}
+
+func (n *node) checkNotGivenUp() error {
+	if n.isGivenUp() {
+		return fmt.Errorf("this node's store has come to block %d, and %w", n.had.Applied, order.ErrGivenUp)
+	}
+	return nil
 }
 
 func (n *node) isGivenUp() bool { return custody.IsGivenUp(n.had, n.log.Recoveries()) }

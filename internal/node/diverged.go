@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,8 @@ var errOutrun = errors.New("the other validators have gone on")
 // standBy is [node.run] for a node that has diverged.
 func (n *node) standBy(parent context.Context) (err error) {
 	d := &n.divergence
-	if d.sealed, err = n.store.LastSealed(); err != nil {
+	d.sealed, err = n.store.LastSealed()
+	if err := cmp.Or(err, n.checkNotGivenUp()); err != nil { // A store of another history does not replay either.
 		return err
 	}
 	n.exchangeSeals(parent, math.MaxInt)

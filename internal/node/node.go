@@ -94,7 +94,7 @@ type node struct {
 
 	had           replica.Reach             // by its store, at the start
 	hadBlocks     uint64                    // by that or its log
-	damagedAt     int64                     // in Unix seconds; 0 unless this process began with damaged data
+	damagedAt     int64                     // in Unix seconds; 0 unless this process began with damaged data, or has given up a state that had diverged
 	knownRecovery time.Time                 // the last that it knew of when this process began
 	rebuilding    atomic.Bool               // damaged data has been set aside, and it has not caught up since
 	moved         atomic.Pointer[time.Time] // when it last applied a block, or else started
@@ -168,7 +168,7 @@ func Run(ctx context.Context, h *home.Home, hooks Hooks) error {
 			if err := store.DropUnsealed(vfs.Default, h.StoreDir()); err != nil {
 				return fail(ctx, logger, err)
 			}
-			leastSnapshot = n.divergence.newestSeal.Load()
+			leastSnapshot, damagedAt = n.divergence.newestSeal.Load(), time.Now().Unix()
 		case errors.Is(err, seal.ErrDiverged):
 			diverged = err
 		case nextStep(err) != "":

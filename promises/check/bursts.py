@@ -7,7 +7,7 @@ from trials import Trial
 from wire import now
 
 UPLINK = 10 ** 7 / 8  # bytes a second
-ALARMS = b"the data is damaged", b"panic"
+ALARMS = b"the data is damaged", b"state differs from the network", b"panic"
 
 
 class Burst(Trial):
