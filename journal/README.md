@@ -94,6 +94,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [recovery](recovery.md) | A mark beside the keys keeps old disks from reviving the log. Operators restart it together, from one disk if need be. |
 | [upgrade](upgrade.md) | A network stops at a checkpoint, and its operators convert that and seal it off the log. A recorded log is the rules' fingerprint. |
 | [upgrade-from-rules-4](upgrade-from-rules-4.md) | Format 6 is read through frozen layouts. What a policy remembers is carried so that it binds no less, and old records keep the checks of their draws and commitments. |
+| [upgrade-from-rules-5](upgrade-from-rules-5.md) | The books of format 7 are taken over whole, and a test pins the layouts that this relies on. Open questions go into a new kernel, as in every upgrade. |
 | [replaying-results](replaying-results.md) | An upgrade fills each ledger from its policy's sealed results, once and in order. The stored tallies had lost facts. |
 | [note-for-cometbft](note-for-cometbft.md) | The faults that are CometBFT's, and what we do about each. |
 | [restarts](restarts.md) | A starting node signs only above a fresh nonce of its own, with one exception for a halted log. A judge remembers what it has said until the ballot is done with it. |
@@ -114,6 +115,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [packs-as-donors](packs-as-donors.md) | A node checks anybody's pack against the seals, with the code that checks a peer's history. |
 | [lists](lists.md) | Add results up by class in a tree, and let lists and totals read only what they want. |
 | [long-windows](long-windows.md) | Read the questions of ending windows ahead, and let the shelf grow to 14 million. |
+| [letting-a-pile-out](letting-a-pile-out.md) | Throttle the work that has piled up by the clock and the seals, with turns by owner. |
 | [leaping](leaping.md) | Let an empty disk vote once it has the sealed ids, and fetch old results afterward. |
 | [incremental backups](incremental-backups.md) | Copy and check each closed file once, and scrub by sample. |
 | [snapshots](snapshots.md) | Prune the log, and let a node that is far behind verify history forward from any peer. |
@@ -157,6 +159,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [claims-desk](claims-desk.md) | The sentence of why comes from trying the award, and not from reading it. The browser checks proofs with the SDK's own verifier. |
 | [python-sdk](python-sdk.md) | A blocking client with a thread for each attempt. What is proved is an object, and what is not is a dictionary. |
 | [explorer](explorer.md) | Plain modules on the public API. An export is verified by making it again. |
+| [one meaning](one-meaning.md) | Every signed body passes one strict reader, for about 0.3 µs a claim. An old one-off with two meanings shows neither. |
 
 ## Speed
 

@@ -85,3 +85,16 @@ The changed line leaves out the claims that have `AwaitsEdition`. The books set 
 
 **The outside check needed no change.** After a move, its trials expect sums, and none expects a note or an outcome that the new rule changes. So it does not test the new rule either. Only the hall's tests do.
 One run of the outside check on the cure broke no promise. It had four validators, the seed 4417, 70 seconds of light load and no faults.
+
+## Restoring a backup of rules 5
+
+`TestNeitherANodeNorARestoreGuessesAtAFormat` required `restore` to refuse the format just before today's. That is now format 7, whose backups must restore.
+The test names format 6 in its place, which is the format that it named at the release of rules 5. `TestABackupOfFormat7IsRestoredButNotRun` checks that a node still refuses to start on format 7.
+## The strict reader
+
+Nobody else has checked these yet.
+
+- `TestStalledReadersCannotFillANodesMemory` and `TestStalledStrangersShareOneBoundOfBytes` made their args large by repeating a member 571 times, which is now [refused](one-meaning.md). They use a long number instead, and have 8,003 bytes where they had 7,995. Their limits are unchanged.
+- `TestEveryRouteServesItsOwnCallersAndNoOthers` let a key with only `manage` choose keepers. It now expects that to take `read` too ([WIRE13](bugs/WIRE13-a-blind-key-adds-a-reader.md)).
+- The API tests' stand-in for a node woke every stream whenever it was asked whether it was level, though it had no new block. A stranger's stream now asks that too, and so spun in virtual time. The stand-in now wakes none then.
+- `TestNothingGoesUnread` read `slots` into a field named `Slots`. The field now has that tag.

@@ -26,11 +26,8 @@ type Retracing struct {
 
 // Retrace begins one. The hall must not be used until that has finished.
 func (h *Hall) Retrace() *Retracing {
-	interim, checks := h.kernel.Dissolve()
+	interim := h.kernel.Dissolve()
 	h.view = interim.View()
-	for _, q := range checks {
-		h.books.Checked(askOf(q, h.Case(q), 0), accounts.Finding{Trouble: "a recovery of the network broke the check off", Fault: true})
-	}
 	return &Retracing{hall: h, interim: interim, from: h.clock.Now}
 }
 

@@ -25,31 +25,28 @@ type Interim struct {
 	queued []*Question // that are due a position, in order
 }
 
-// Dissolve empties a kernel, which must not be used again. It opens every window anew, and returns the watches' checks that it breaks off.
-func (k *Kernel) Dissolve() (in *Interim, checks []*certificate.Question) {
-	in = &Interim{next: New(k.host, k.Roster()), open: map[record.QuestionID]*Question{}}
+// Dissolve empties a kernel, which must not be used again.
+func (k *Kernel) Dissolve() *Interim {
+	in := &Interim{next: New(k.host, k.Roster()), open: map[record.QuestionID]*Question{}}
 	was, is := &k.state, &in.next.state
 	is.Now, is.Rosters, is.Keyed, is.LastHearing, is.Elapsed = was.Now, was.Rosters, was.Keyed, was.LastHearing, was.Elapsed
-
-	var states []*questionState
-	for _, id := range slices.SortedFunc(maps.Keys(k.questions), compareIDs) {
-		q := k.questions[id]
+	for id, q := range k.questions { // Their order leaves no trace.
 		k.host.Books.Unload(&q.state.Record, q.state.Size)
-		states = append(states, &q.state)
-	}
-	for _, row := range shelving.Under(k.host.Shelf, []byte(questionTable), nil) {
-		states = append(states, shelving.Decode[questionState](row))
-	}
-	for _, s := range states {
-		if s.Record.Limits.Check {
-			checks = append(checks, &s.Record)
-		} else {
-			in.open[s.Record.ID] = carried(s, was.Now)
+		in.open[id] = &Question{state: q.state}
+		if q.hearing != nil && q.hearing.Appeal() {
+			in.open[id].state.Seen = q.hearing.state.Origin.Seen
 		}
 	}
-	for _, id := range was.Undated {
-		if q := in.open[id]; q != nil {
-			in.queue(q, k.host.Books.Case(&q.state.Record))
+	for _, row := range shelving.Under(k.host.Shelf, []byte(questionTable), nil) {
+		q := &Question{state: *shelving.Decode[questionState](row)}
+		in.open[q.state.Record.ID] = q
+	}
+	for _, q := range in.sorted() {
+		k.breakOff(q)
+		if r := &q.state.Record; r.Status == certificate.Accepted {
+			r.Reopen(was.Now)
+		} else if r.Position == 0 { // It may have been waiting for its date.
+			in.queue(q, k.host.Books.Case(r))
 		}
 	}
 	for _, table := range openTables {
@@ -57,25 +54,15 @@ func (k *Kernel) Dissolve() (in *Interim, checks []*certificate.Question) {
 			k.host.Shelf.Delete(key)
 		}
 	}
-	return in, checks
+	return in
 }
 
-func compareIDs(a, b record.QuestionID) int { return bytes.Compare(a[:], b[:]) }
-
-// carried returns as much of a question as an upgrade keeps.
-func carried(was *questionState, now certificate.Moment) *Question {
-	q := &Question{state: questionState{
-		Record: was.Record, Size: was.Size, ForOwner: was.ForOwner, Read: was.Read, Seen: was.Seen, Beside: was.Beside,
-		Informed: was.Informed, Preceded: was.Informed, Refuting: was.Refuting, Lapse: was.Lapse,
-	}}
-	r := &q.state.Record
-	for i := range r.Rounds {
-		r.Rounds[i].Carried = true
-	}
-	if r.Status == certificate.Accepted {
-		r.Reopen(now)
-	}
-	return q
+// sorted returns the open questions, each contract's in order of position.
+func (in *Interim) sorted() []*Question {
+	return slices.SortedFunc(maps.Values(in.open), func(a, b *Question) int {
+		x, y := &a.state.Record, &b.state.Record
+		return cmp.Or(cmp.Compare(x.Contract, y.Contract), cmp.Compare(x.Position, y.Position), bytes.Compare(x.ID[:], y.ID[:]))
+	})
 }
 
 // View returns the kernel that is to come. It has the rosters, and what policies remember.
@@ -102,7 +89,8 @@ func (in *Interim) Ask(asked certificate.Question, c *contract.Case, given *cont
 	k, q := in.next, &Question{state: questionState{Record: asked, Size: size}, attendance: attendance{asked: c}}
 	r := &q.state.Record
 	k.host.Books.Unload(r, size)
-	if in.open[r.ID] = q; given == nil {
+	in.open[r.ID] = q
+	if given == nil {
 		in.queue(q, c)
 		return
 	}
@@ -115,7 +103,8 @@ func (in *Interim) Ask(asked certificate.Question, c *contract.Case, given *cont
 }
 
 func (in *Interim) queue(q *Question, c *contract.Case) {
-	if q.asked = c; q.state.Record.Position == 0 && q.isPlacedAsAsked() {
+	q.asked = c
+	if q.isPlacedAsAsked() {
 		in.queued = append(in.queued, q)
 	}
 }
@@ -123,6 +112,7 @@ func (in *Interim) queue(q *Question, c *contract.Case) {
 // Appeal files an appeal that [View.MayFile] has let through.
 func (in *Interim) Appeal(id record.QuestionID, a certificate.Appeal) {
 	a.Filed, a.Elapsed, a.Result = in.next.state.Now, in.next.state.Elapsed, certificate.Undecided
+	a.Elapsed.Spanned = 0 // As in a flood, the record must show that it was in time.
 	in.Record(id).File(a)
 }
 
@@ -138,12 +128,9 @@ func (in *Interim) Finish() *Kernel {
 			r.Position = k.host.Books.Place(r.Contract)
 		}
 	}
-	for _, q := range slices.SortedFunc(maps.Values(in.open), func(a, b *Question) int {
-		x, y := &a.state.Record, &b.state.Record
-		return cmp.Or(cmp.Compare(x.Contract, y.Contract), cmp.Compare(x.Position, y.Position), compareIDs(x.ID, y.ID))
-	}) {
-		q.payer = k.host.Books.Payer(&q.state.Record)
-		k.loadOpen(q)
+	for _, q := range in.sorted() {
+		q.state.Record.MarkCarried() // A ruling that was taken meanwhile has its windows opened anew too.
+		k.shelveCarried(q, new(sweep))
 	}
 	return k
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
+	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 )
 
 // A Divergence is what an upgrade needs besides, for a network whose log does not replay to the roots that it sealed.
@@ -35,7 +36,7 @@ type Divergence struct {
 
 const (
 	// firstRetraced is the earliest format whose log and vote records this program reads as its own.
-	firstRetraced = 7
+	firstRetraced = legacy.Format7
 	// mostShown is how many of its last blocks a validator shows to those whose logs end earlier.
 	mostShown = 10_000
 )
