@@ -39,3 +39,4 @@ The store has only the digests of receipts. So each request is considered again,
 ## Tests
 
 `TestNodesAgreeHoweverTheyRestart` recovers copies of its random networks, runs them on, and verifies every record. `-restarts.retrace` says how often. `TestANetworkThatDivergesKeepsItsResultsAndGoesOn` plants a fault in real processes, twice.
+`TestANetworkOfRules5ThatHasDivergedIsRecovered` has the network that CLUE13 stopped. The networks that JURY5, JURY6 and CLUE2 stopped were each recovered once, outside the tests, and none needed `--accept-loss`.

@@ -66,9 +66,14 @@ func TakeOver(settings Settings, host Host, kept *stream.KeptBooks) (*Books, err
 	if err != nil {
 		return nil, err
 	}
-	b.Timesheet = *b.Timesheet.With(kept.Agreed) // The validators' standings start again from nothing.
-	b.Timesheet.Before = make([]uint64, len(kept.Agreed))
+	b.KeepAgreed(kept.Agreed)
 	return b, nil
+}
+
+// KeepAgreed enters in the timesheet how often each validator has agreed, since their standings are to start again from nothing.
+func (b *Books) KeepAgreed(agreed []uint64) {
+	b.Timesheet = *b.Timesheet.With(agreed)
+	b.Timesheet.Before = make([]uint64, len(agreed))
 }
 
 // IsRow reports whether a key on the shelf is one of the books'.

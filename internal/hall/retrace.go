@@ -26,6 +26,7 @@ type Retracing struct {
 
 // Retrace begins one. The hall must not be used until that has finished.
 func (h *Hall) Retrace() *Retracing {
+	h.books.KeepAgreed(h.steering.Agreed())
 	interim := h.kernel.Dissolve()
 	h.view = interim.View()
 	return &Retracing{hall: h, interim: interim, from: h.clock.Now}

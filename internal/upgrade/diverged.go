@@ -17,8 +17,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/node/recovery"
 	"github.com/tallyhall/tallyhall/internal/node/replica"
 	"github.com/tallyhall/tallyhall/internal/order"
-	"github.com/tallyhall/tallyhall/internal/record"
-	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
 	"github.com/tallyhall/tallyhall/internal/upgrade/legacy"
 )
@@ -92,14 +90,10 @@ func (r *Run) takePartDiverged(ctx context.Context, work workingCopy) (*Certific
 		return nil, nil, err
 	}
 	defer converted.store.Close()
-	link, err := lastLink(s)
-	if err != nil {
-		return nil, nil, err
-	}
 
-	r.Say("Taking again what was sealed in blocks %d to %d.", end.checkpoint+1, link.Height)
+	r.Say("Taking again what was sealed after block %d.", end.checkpoint)
 	read := func(height uint64) (order.Block, error) { return end.blocks[height], ctx.Err() }
-	if r.Divergence.Retraced, err = converted.Retrace(read, end.last, link); err != nil {
+	if r.Divergence.Retraced, err = converted.Retrace(s, read, end.last); err != nil {
 		return nil, nil, err
 	}
 	if untaken := r.Divergence.Retraced.Untaken; len(untaken) > 0 && !r.Divergence.AcceptLoss {
@@ -109,7 +103,7 @@ func (r *Run) takePartDiverged(ctx context.Context, work workingCopy) (*Certific
 		return nil, nil, err
 	}
 	r.Home.Settings.ExcuseForksThrough = max(r.Home.Settings.ExcuseForksThrough, end.givenUp) // It is saved with the consent.
-	return r.goOn(ctx, stop, end.plan, converted, end.epoch, link)
+	return r.goOn(ctx, stop, end.plan, converted, end.epoch, converted.Link())
 }
 
 // An end is where the log of a diverged network has stopped.
@@ -198,17 +192,4 @@ func (r *Run) loadCheckpoint(ctx context.Context, work workingCopy, s *store.Sto
 		return nil, errors.Join(err, c.store.Close())
 	}
 	return c, nil
-}
-
-// lastLink returns zero if nothing has been sealed.
-func lastLink(s *store.Store) (record.Link, error) {
-	height, err := s.LastSealed()
-	if err != nil || height == 0 {
-		return record.Link{}, err
-	}
-	level, err := s.Level(height)
-	if err != nil {
-		return record.Link{}, err
-	}
-	return record.Link{Height: height, Root: seal.NewTree(level.Leaves).Root()}, nil
 }

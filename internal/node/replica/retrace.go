@@ -52,6 +52,11 @@ type retracer struct {
 // from the checkpoint's own block to there. If last has leaves, which the store lacks, the requests that those acknowledge are taken too.
 // It changes nothing on the disk. The replica can then be read, but takes no block.
 func (r *Replica) Retrace(read func(height uint64) (order.Block, error), last store.Level) (Retraced, error) {
+	return r.retrace(r.store, read, last)
+}
+
+// retrace is given the store that has the checkpoint which the hall was made from.
+func (r *Replica) retrace(source *store.Store, read func(uint64) (order.Block, error), last store.Level) (Retraced, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	sealed, err := r.store.LastSealed()
@@ -60,7 +65,7 @@ func (r *Replica) Retrace(read func(height uint64) (order.Block, error), last st
 	}
 	from := r.hall.Now().Height
 	t := &retracer{Replica: r, retracing: r.hall.Retrace(), sealed: sealed, last: last, taken: map[record.Digest]bool{}}
-	label, err := labelOf(r.store)
+	label, err := labelOf(source)
 	if err != nil {
 		return Retraced{}, err
 	}
@@ -111,19 +116,26 @@ func OpenLoader(network record.Network, genesis *home.Genesis, s *store.Store) (
 }
 
 // Retrace is [Replica.Retrace], after which the loader's checkpoint will link to the store's last seal, and await no other.
-func (l *Loader) Retrace(read func(height uint64) (order.Block, error), last store.Level, link record.Link) (Retraced, error) {
+// source is the store whose checkpoint has been loaded.
+func (l *Loader) Retrace(source *store.Store, read func(height uint64) (order.Block, error), last store.Level) (Retraced, error) {
 	r := l.replica
-	retraced, err := r.Retrace(read, last)
+	retraced, err := r.retrace(source, read, last)
 	if err != nil {
 		return retraced, err
 	}
-	r.link, r.noticed, r.lobby, r.openTree = link, record.Digest{}, lobby{}, opentree.New(opentree.Depth, r.archived)
+	if r.link, _, err = sealedBefore(r.store, last.Height); err != nil {
+		return retraced, err
+	}
+	r.noticed, r.lobby, r.openTree = record.Digest{}, lobby{}, opentree.New(opentree.Depth, r.archived)
 	if r.ids, err = r.store.SumIDs(r.ended.Load(), func() error { return nil }); err != nil {
 		return retraced, err
 	}
 	r.collector, err = seal.NewCollector(r.network, r.Epoch().Seal)
 	return retraced, err
 }
+
+// Link returns the last seal before the loader's own.
+func (l *Loader) Link() record.Link { return l.replica.link }
 
 func requestsOf(block *Block) (requests []*record.Request) {
 	for _, batch := range block.Batches {

@@ -89,11 +89,9 @@ func (s *story) retraced() *story {
 	s.must(err)
 	loader, err := OpenLoader(s.network, s.genesis, db)
 	s.must(err)
-	sealed, err := db.LastSealed()
-	s.must(err)
 	end := uint64(len(s.log))
 	read := func(height uint64) (order.Block, error) { return s.log[height-1], nil }
-	retraced, err := loader.Retrace(read, store.Level{Height: end}, record.Link{Height: sealed, Root: s.roots[sealed]})
+	retraced, err := loader.Retrace(db, read, store.Level{Height: end})
 	if s.must(err); retraced.Untaken != nil {
 		s.Fatalf("at height %d, the blocks %v have receipts whose requests were not taken again", end, retraced.Untaken)
 	}
