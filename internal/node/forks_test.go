@@ -72,7 +72,7 @@ func TestAHaltedNodeCanBeBackedUp(t *testing.T) {
 
 	for _, later := range []order.End{{Height: 1 << 40}, {Recovered: 1, Height: 1}} {
 		var backup bytes.Buffer
-		n.must(errors.Join(v.Home.ArchiveThrough(&backup, "", later, nil), os.WriteFile(file, backup.Bytes(), 0o600)))
+		n.must(errors.Join(v.Home.ArchiveThrough(&backup, restored.Data(), later, nil), os.WriteFile(file, backup.Bytes(), 0o600)))
 		if err := n.backUp(0, file); err == nil || !strings.Contains(err.Error(), "older than that in the earlier backup") {
 			t.Errorf("over a backup that ends at %+v, it gave %v", later, err)
 		}

@@ -7,6 +7,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 
 - [CLUE1](CLUE1-a-refused-vote-stays-in-a-cache.md): one lying validator changed a payment, respelled results and split the network (also CLUE2 and CLUE13)
 - [CLUE13](CLUE13-no-node-starts-again.md): after a divergence, no node started again, and no result could be read
+- [CRASHED1](CRASHED1-a-crash-of-all-and-a-divergence.md): if every node is killed and then diverges, the newest results are lost
 - [JURY5](JURY5-an-appeal-during-a-review.md): an appeal during a review spoiled its record, and a restart then stopped the network
 - [JURY6](JURY6-a-restart-forgets-a-subjects-pages.md): a restarted validator computed another state, and halted
 - [RACE1](RACE1-reading-ahead-beside-foreseeing.md): the shelf was read ahead into memory that others were reading

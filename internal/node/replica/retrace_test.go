@@ -13,23 +13,29 @@ import (
 	"github.com/tallyhall/tallyhall/internal/api/dossier"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/kernel"
+	"github.com/tallyhall/tallyhall/internal/known"
 	"github.com/tallyhall/tallyhall/internal/order"
 	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/seal"
 	"github.com/tallyhall/tallyhall/internal/store"
 )
 
-// Its hall miscounts once, so that its checkpoint and its log no longer lead to its results.
+// miscounting returns a story with one sealed result. Its hall has miscounted once, so its log does not lead to that result.
+func miscounting(t *testing.T) *story {
+	s := newStory(t).patient(time.Second)
+	s.genesis.CheckpointEvery = time.Hour
+	s.Replica = s.open(s.disk)
+	s.found()
+	s.hall.Books().Place("p")
+	for s.block(s.carry(s.ask("k"))); s.EndedCount() == 0 || len(s.Unsealed()) > 0; {
+		s.block(s.votes(nil)...)
+	}
+	return s
+}
+
 func TestAReplayThatDiffersReplacesNothing(t *testing.T) {
 	for _, late := range []bool{true, false} {
-		s := newStory(t).patient(time.Second)
-		s.genesis.CheckpointEvery = time.Hour
-		s.Replica = s.open(s.disk)
-		s.found()
-		s.hall.Books().Place("p")
-		for s.block(s.carry(s.ask("k"))); s.EndedCount() == 0 || len(s.Unsealed()) > 0; {
-			s.block(s.votes(nil)...)
-		}
+		s := miscounting(t)
 		want, err := s.History(0, 10, true)
 		s.must(errors.Join(err, s.store.Flush()))
 
@@ -214,4 +220,19 @@ func (s *story) seed(height uint64) (record.Digest, bool) {
 		return record.Digest{}, false
 	}
 	return seal.Signature(signature).Seed(), true
+}
+
+// The store counts on a replay for what a crash takes from it.
+func TestAResultOutlastsACrashAndADivergence(t *testing.T) {
+	known.Bug(t, "CRASHED1", "the result that was served is gone")
+	s := miscounting(t)
+	served, err := s.History(0, 1, false)
+	s.must(err)
+	r := s.open(s.disk.CrashClone(vfs.CrashCloneCfg{}))
+	for i := 0; err == nil && i < len(s.log); i++ {
+		_, err = r.Apply(r.Inspect(s.log[i]))
+	}
+	if kept, _ := r.History(0, 1, false); !slices.Equal(record.Encode(kept), record.Encode(served)) {
+		t.Error("the result that was served is gone")
+	}
 }
