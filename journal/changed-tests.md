@@ -102,3 +102,9 @@ Nobody else has checked these yet.
 ## The backup of a halted node
 
 Nobody else has checked this yet. `TestAHaltedNodeCanBeBackedUp` forged an earlier backup that named a later block, and held no data. A backup's last block is now read only if it holds data, so the forgery has some. Its assertions are unchanged.
+## The cure of PRESS16
+
+Two cases pinned the dropping of a word after a number, in a field with no unit. Nobody else has checked these changes.
+
+- `TestQuantities` read "4,000 or more people" with no unit. It now reads that under the unit `people`, reads "4,000 or more" with none, and refuses "4 or more lakh".
+- `TestAFigureThatLosesItsBoundOrMultiplierIsAskedForOnceMore` gave "1200 minutes" for a figure that had lost its bound. It now gives "1,200".

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/judge"
+	"github.com/tallyhall/tallyhall/internal/web/source"
 )
 
 func answering(answer, equivalence, more string) *contract.Template {
@@ -137,7 +138,7 @@ func TestAFigureThatLosesItsBoundOrMultiplierIsAskedForOnceMore(t *testing.T) {
 		{"It was at least 180 minutes late.", `180`, true},
 		{"It cost more than $1.1 billion.", `"$1.1 billion"`, true},
 		{"It cost more than $1.1 billion.", `1100000000`, true},
-		{"It was nearly 1,200 minutes late.", `"1200 minutes"`, true},
+		{"It was nearly 1,200 minutes late.", `"1,200"`, true},
 		{"It has been closed for 20 hours so far.", `20`, true},
 		{"Of that, $850 million was insured.", `850000000`, false},
 		{"Of that, $850 million was insured.", `"850 million"`, false},
@@ -189,7 +190,7 @@ func TestTodayIsNamedOnlyForAPageWithNoDate(t *testing.T) {
 	if material := prompt(call).Material; !strings.Contains(material, "Today is Friday, 2027-01-08") {
 		t.Error(material)
 	}
-	call.Page.Date = call.Today.AddDate(0, 0, -3)
+	call.Page.Published = source.StampOf(call.Today.AddDate(0, 0, -3))
 	if material := prompt(call).Material; strings.Contains(material, "2027-01-08") || !strings.Contains(material, "Tuesday, 2027-01-05.") {
 		t.Error(material)
 	}
