@@ -93,7 +93,7 @@ func (r *Run) takePartDiverged(ctx context.Context, work workingCopy) (*Certific
 
 	r.Say("Taking again what was sealed after block %d.", end.checkpoint)
 	read := func(height uint64) (order.Block, error) { return end.blocks[height], ctx.Err() }
-	if r.Divergence.Retraced, err = converted.Retrace(s, read, end.last); err != nil {
+	if r.Divergence.Retraced, err = converted.Retrace(s, read, end.last, end.forgotten); err != nil {
 		return nil, nil, err
 	}
 	if untaken := r.Divergence.Retraced.Untaken; len(untaken) > 0 && !r.Divergence.AcceptLoss {
@@ -113,8 +113,9 @@ type end struct {
 	checkpoint uint64
 	blocks     map[uint64]order.Block // from the checkpoint's own to the plan's
 
-	last    store.Level // of the plan's block. It has leaves if it may have been sealed.
-	givenUp uint64      // no seal above this height can contradict the one that is to be made; 0 if none can
+	last      store.Level // of the plan's block. It has leaves if it may have been sealed.
+	forgotten bool        // blocks may have been sealed that no store has
+	givenUp   uint64      // no seal above this height can contradict the one that is to be made; 0 if none can
 }
 
 // findEnd copies the store and the log, agrees with the others on the last block, and gives the copy of the store every seal that may have been served.

@@ -54,6 +54,7 @@ func (l *lastSeals) complete(ctx context.Context) error {
 		holder, signature, isSealed := l.sealAt(height)
 		switch own := l.shown[l.Home.Settings.Self].Roots[height]; {
 		case !isSealed && l.isForgotten(height):
+			l.forgotten = true
 			return l.lose(fmt.Sprintf("block %d may have been sealed, and no store has it as it was then", height))
 		case !isSealed:
 		case height == l.last.Height:

@@ -14,7 +14,7 @@ import (
 func TestAPeriodNamesTheSameLastResultAfterACrash(t *testing.T) {
 	s, lasts := begin(t), map[uint64]bool{}
 	for i := range 80 {
-		period := record.Request{Kind: record.SealPeriod, Body: fmt.Appendf(nil, `{"owner": "app", "nonce": "%d"}`, i), Signature: make([]byte, ed25519.SignatureSize)}
+		period := record.Request{Kind: record.SealPeriod, Body: fmt.Appendf(nil, `{"Owner": "app", "Nonce": "%d"}`, i), Signature: make([]byte, ed25519.SignatureSize)}
 		before := s.EndedCount()
 		for _, reply := range s.block(append(s.shares(), s.carry(s.ask(fmt.Sprint(i))), s.carry(period))...).Effects.Replies {
 			if p := reply.Period; p != nil {

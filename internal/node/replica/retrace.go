@@ -40,6 +40,7 @@ type retracer struct {
 	*Replica
 	Retraced
 	retracing *hall.Retracing
+	forgotten bool   // see [Loader.Retrace]
 	sealed    uint64 // the store's last
 	last      store.Level
 	vouching  record.Digest     // the checkpoint's leaf
@@ -52,11 +53,11 @@ type retracer struct {
 // from the checkpoint's own block to there. If last has leaves, which the store lacks, the requests that those acknowledge are taken too.
 // It changes nothing on the disk. The replica can then be read, but takes no block.
 func (r *Replica) Retrace(read func(height uint64) (order.Block, error), last store.Level) (Retraced, error) {
-	return r.retrace(r.store, read, last)
+	return r.retrace(r.store, read, last, false)
 }
 
 // retrace is given the store that has the checkpoint which the hall was made from.
-func (r *Replica) retrace(source *store.Store, read func(uint64) (order.Block, error), last store.Level) (Retraced, error) {
+func (r *Replica) retrace(source *store.Store, read func(uint64) (order.Block, error), last store.Level, forgotten bool) (Retraced, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	sealed, err := r.store.LastSealed()
@@ -64,7 +65,7 @@ func (r *Replica) retrace(source *store.Store, read func(uint64) (order.Block, e
 		return Retraced{}, err
 	}
 	from := r.hall.Now().Height
-	t := &retracer{Replica: r, retracing: r.hall.Retrace(), sealed: sealed, last: last, taken: map[record.Digest]bool{}}
+	t := &retracer{Replica: r, retracing: r.hall.Retrace(), sealed: sealed, forgotten: forgotten, last: last, taken: map[record.Digest]bool{}}
 	label, err := labelOf(source)
 	if err != nil {
 		return Retraced{}, err
@@ -116,10 +117,11 @@ func OpenLoader(network record.Network, genesis *home.Genesis, s *store.Store) (
 }
 
 // Retrace is [Replica.Retrace], after which the loader's checkpoint will link to the store's last seal, and await no other.
-// source is the store whose checkpoint has been loaded.
-func (l *Loader) Retrace(source *store.Store, read func(height uint64) (order.Block, error), last store.Level) (Retraced, error) {
+// source is the store whose checkpoint has been loaded. If the network has forgotten blocks that it sealed after
+// that store's last, nothing tells which of their requests it took. Then each is taken that the books would take now.
+func (l *Loader) Retrace(source *store.Store, read func(height uint64) (order.Block, error), last store.Level, forgotten bool) (Retraced, error) {
 	r := l.replica
-	retraced, err := r.retrace(source, read, last)
+	retraced, err := r.retrace(source, read, last, forgotten)
 	if err != nil {
 		return retraced, err
 	}
@@ -155,6 +157,10 @@ func (t *retracer) take(block *Block, next time.Time) (err error) {
 		t.epoch.Store(block.Epoch)
 	}
 	t.retracing.Reach(block.Block)
+	if t.forgotten && block.Height > t.sealed {
+		t.takeUnproved(block)
+		return nil
+	}
 	var level store.Level
 	if block.Height <= t.sealed {
 		if level, err = t.store.Level(block.Height); err != nil && !errors.Is(err, store.ErrNoLevel) {
@@ -186,6 +192,18 @@ func (t *retracer) take(block *Block, next time.Time) (err error) {
 		}
 	}
 	return nil
+}
+
+// takeUnproved takes the requests of the block before, since this one dates them.
+func (t *retracer) takeUnproved(block *Block) {
+	for _, request := range t.waiting {
+		if t.retracing.Retake(request, block.Time, func(accounts.Reply) bool { return true }) {
+			t.taken[request.Digest()] = true
+		} else {
+			t.refused = append(t.refused, request)
+		}
+	}
+	t.waiting = requestsOf(block)
 }
 
 // receipts counts the leaves that have yet to be matched with requests.

@@ -97,7 +97,7 @@ func (s *story) retraced() *story {
 	s.must(err)
 	end := uint64(len(s.log))
 	read := func(height uint64) (order.Block, error) { return s.log[height-1], nil }
-	retraced, err := loader.Retrace(db, read, store.Level{Height: end})
+	retraced, err := loader.Retrace(db, read, store.Level{Height: end}, false)
 	if s.must(err); retraced.Untaken != nil {
 		s.Fatalf("at height %d, the blocks %v have receipts whose requests were not taken again", end, retraced.Untaken)
 	}
@@ -220,6 +220,25 @@ func (s *story) seed(height uint64) (record.Digest, bool) {
 		return record.Digest{}, false
 	}
 	return seal.Signature(signature).Seed(), true
+}
+
+func TestAClaimOutlastsACrashAndADivergence(t *testing.T) {
+	s := miscounting(t)
+	db, err := store.Open(vfs.NewMem(), "store")
+	s.must(err)
+	defer db.Close()
+	loader, err := OpenLoader(s.network, s.genesis, db)
+	s.must(err)
+	read := func(height uint64) (order.Block, error) { return s.log[height-1], nil }
+	_, err = loader.Retrace(db, read, store.Level{Height: uint64(len(s.log))}, true)
+	s.must(err)
+	ended, err := s.History(0, 1, true)
+	s.must(err)
+	was, _, err := dossier.Decode(ended[0].Encoded)
+	s.must(err)
+	if q := loader.replica.hall.Record(was.ID); q == nil || q.Asked.Unix != was.Asked.Unix {
+		t.Errorf("the claim of %d is now %+v", was.Asked.Unix, q)
+	}
 }
 
 // The store counts on a replay for what a crash takes from it.
