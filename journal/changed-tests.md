@@ -102,6 +102,14 @@ Nobody else has checked these yet.
 ## The backup of a halted node
 
 Nobody else has checked this yet. `TestAHaltedNodeCanBeBackedUp` forged an earlier backup that named a later block, and held no data. A backup's last block is now read only if it holds data, so the forgery has some. Its assertions are unchanged.
+## The twin
+
+Nobody else has checked these yet. See [restored halls](restored-halls.md).
+
+- The hall's stage compares its twin through `lab/twin`, which covers more of each block's effects than before, and remembers nothing. So `TestALiarsVoteWithOneSiteTooManyChangesNoOther` no longer asks for a cold twin.
+- The planted fault "a last appeal needs no sure count" replaces the new line of that rule.
+- Test stages now take a published template from the tests' table of parsed ones. So the meter of `cost_test.go` asks for a parser of its own, and still pays for each parse.
+- One trial in 16 of the swarm rehearses its blocks and has a twin. Its scenario, seed and limits are unchanged.
 ## The cure of PRESS16
 
 Two cases pinned the dropping of a word after a number, in a field with no unit. Nobody else has checked these changes.
