@@ -99,6 +99,9 @@ Nobody else has checked these yet.
 - The API tests' stand-in for a node woke every stream whenever it was asked whether it was level, though it had no new block. A stranger's stream now asks that too, and so spun in virtual time. The stand-in now wakes none then.
 - `TestNothingGoesUnread` read `slots` into a field named `Slots`. The field now has that tag.
 
+## The backup of a halted node
+
+Nobody else has checked this yet. `TestAHaltedNodeCanBeBackedUp` forged an earlier backup that named a later block, and held no data. A backup's last block is now read only if it holds data, so the forgery has some. Its assertions are unchanged.
 ## The twin
 
 Nobody else has checked these yet. See [restored halls](restored-halls.md).
@@ -113,3 +116,7 @@ Two cases pinned the dropping of a word after a number, in a field with no unit.
 
 - `TestQuantities` read "4,000 or more people" with no unit. It now reads that under the unit `people`, reads "4,000 or more" with none, and refuses "4 or more lakh".
 - `TestAFigureThatLosesItsBoundOrMultiplierIsAskedForOnceMore` gave "1200 minutes" for a figure that had lost its bound. It now gives "1,200".
+
+## A period's request
+
+Nobody else has checked this yet. `TestAPeriodNamesTheSameLastResultAfterACrash` spelt two members of its request in lower case, which the strict reader refuses. It now spells them as a node does.

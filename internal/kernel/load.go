@@ -40,6 +40,20 @@ func (k *Kernel) LoadQuestion(r *certificate.Question, size int, was *stream.Que
 	k.shelveCarried(q, nil)
 }
 
+// breakOff leaves a question with its finished rounds, which are not counted again, and with no hearing.
+func (k *Kernel) breakOff(q *Question) {
+	s, r := &q.state, &q.state.Record
+	if s.Stay.Since > 0 {
+		q.noteUntried(k.state.Elapsed.Clock, record.Well)
+	}
+	r.MarkCarried()
+	if s.Refuting != nil {
+		s.Refuting.Carried = true
+	}
+	s.Turn, s.Passed, s.Waits, s.Disputed, s.Stay = 0, nil, 0, false, stay{}
+	s.KeptWaiting, s.Queued, s.Extended, s.LackedPages, s.MissedPages, s.TryDue = 0, 0, 0, 0, 0, 0
+}
+
 // shelveCarried takes a question that waits on no hearing, and the sweep that its docket is to have, if any.
 func (k *Kernel) shelveCarried(q *Question, due *sweep) {
 	r := &q.state.Record
