@@ -99,9 +99,24 @@ Nobody else has checked these yet.
 - The API tests' stand-in for a node woke every stream whenever it was asked whether it was level, though it had no new block. A stranger's stream now asks that too, and so spun in virtual time. The stand-in now wakes none then.
 - `TestNothingGoesUnread` read `slots` into a field named `Slots`. The field now has that tag.
 
+## The backup of a halted node
+
+Nobody else has checked this yet. `TestAHaltedNodeCanBeBackedUp` forged an earlier backup that named a later block, and held no data. A backup's last block is now read only if it holds data, so the forgery has some. Its assertions are unchanged.
+## The twin
+
+Nobody else has checked these yet. See [restored halls](restored-halls.md).
+
+- The hall's stage compares its twin through `lab/twin`, which covers more of each block's effects than before, and remembers nothing. So `TestALiarsVoteWithOneSiteTooManyChangesNoOther` no longer asks for a cold twin.
+- The planted fault "a last appeal needs no sure count" replaces the new line of that rule.
+- Test stages now take a published template from the tests' table of parsed ones. So the meter of `cost_test.go` asks for a parser of its own, and still pays for each parse.
+- One trial in 16 of the swarm rehearses its blocks and has a twin. Its scenario, seed and limits are unchanged.
 ## The cure of PRESS16
 
 Two cases pinned the dropping of a word after a number, in a field with no unit. Nobody else has checked these changes.
 
 - `TestQuantities` read "4,000 or more people" with no unit. It now reads that under the unit `people`, reads "4,000 or more" with none, and refuses "4 or more lakh".
 - `TestAFigureThatLosesItsBoundOrMultiplierIsAskedForOnceMore` gave "1200 minutes" for a figure that had lost its bound. It now gives "1,200".
+
+## A period's request
+
+Nobody else has checked this yet. `TestAPeriodNamesTheSameLastResultAfterACrash` spelt two members of its request in lower case, which the strict reader refuses. It now spells them as a node does.

@@ -11,6 +11,10 @@ type mending struct {
 // mended has an entry for each. CHANGELOG.md says the same at more length.
 var mended = []mending{
 	{
+		(*accounts.Books).IsCheckedOffSchedule,
+		"These are watched, and have a deadline, a not_before, or no incident. Their watches now check at those moments and when cover ends, and may claim what they used to miss",
+	},
+	{
 		func(b *accounts.Books, p *accounts.Contract) bool {
 			return b.Template(p.Template).Parsed().ReadsByModel()
 		},

@@ -6,6 +6,8 @@ and which test shows it. Those that are still open are in the [known issues](../
 ## Nodes that came to differ
 
 - [CLUE1](CLUE1-a-refused-vote-stays-in-a-cache.md): one lying validator changed a payment, respelled results and split the network (also CLUE2 and CLUE13)
+- [CLUE13](CLUE13-no-node-starts-again.md): after a divergence, no node started again, and no result could be read
+- [CRASHED1](CRASHED1-a-crash-of-all-and-a-divergence.md): if every node is killed and then diverges, the newest results are lost
 - [JURY5](JURY5-an-appeal-during-a-review.md): an appeal during a review spoiled its record, and a restart then stopped the network
 - [JURY6](JURY6-a-restart-forgets-a-subjects-pages.md): a restarted validator computed another state, and halted
 - [RACE1](RACE1-reading-ahead-beside-foreseeing.md): the shelf was read ahead into memory that others were reading
@@ -1044,6 +1046,10 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [READY1](READY1-a-ready-node-lost-what-it-had-fetched.md): a node that had become ready lost the history that it had just fetched
 - [HELM3](HELM3-a-restore-left-out-the-lost-file.md): `restore` said "Restored", and left out the file that was lost
 - [HELM7](HELM7-a-full-disk-jammed-keys-encrypt.md): after one full disk, `keys encrypt` and `keys decrypt` never worked again
+- [PLUG4](PLUG4-a-pause-redated-a-sweep.md): a pause gave an acknowledged sweep a later date, and its claims were denied
+- [PLUG2](PLUG2-a-watch-slept-through-a-deadline.md): a watch slept through a deadline and the end of cover
+- [PLUG1](PLUG1-a-move-made-a-watch-forget.md): a move made a watch pay against its own finding
+- [PLUG7](PLUG7-an-overturned-finding-kept-a-market-open.md): an overturned finding kept a watched market open for good
 - [PRESS1](PRESS1-an-updated-article-had-its-first-day.md): an updated article was dated by its first day
 - [PRESS2](PRESS2-an-hour-with-no-zone-was-utc.md): an hour with no zone was taken for UTC
 - [PRESS4](PRESS4-a-feeds-time-of-change-was-dropped.md): a feed's time of change was dropped
