@@ -161,10 +161,10 @@ func TestARejoinKeepsYoungHistoryOnItsDiskAndTheDoctorSeesAnEmptyArchive(t *test
 	n.must(errors.Join(os.RemoveAll(folder), os.Mkdir(folder, 0o700)))
 	stopped := n.doctorOnArchive(1)
 	n.startAll()
+	n.must(n.Cluster.WaitReady(n.ctx))
 	if running := n.doctorOnArchive(1); !strings.Contains(stopped, "it lacks") || !strings.Contains(running, "it lacks") {
 		t.Errorf("of an empty archive, the doctor says %q, and then %q", stopped, running)
 	}
-	n.must(v[3].WaitReady(n.ctx))
 	if status, said := n.request(3, "/v1/questions/"+n.asked[0]+"/record", "", ""); status != http.StatusOK {
 		t.Errorf("a claim that was to be kept for a week gives %d: %s", status, said)
 	}
