@@ -85,3 +85,38 @@ The changed line leaves out the claims that have `AwaitsEdition`. The books set 
 
 **The outside check needed no change.** After a move, its trials expect sums, and none expects a note or an outcome that the new rule changes. So it does not test the new rule either. Only the hall's tests do.
 One run of the outside check on the cure broke no promise. It had four validators, the seed 4417, 70 seconds of light load and no faults.
+
+## Restoring a backup of rules 5
+
+`TestNeitherANodeNorARestoreGuessesAtAFormat` required `restore` to refuse the format just before today's. That is now format 7, whose backups must restore.
+The test names format 6 in its place, which is the format that it named at the release of rules 5. `TestABackupOfFormat7IsRestoredButNotRun` checks that a node still refuses to start on format 7.
+## The strict reader
+
+Nobody else has checked these yet.
+
+- `TestStalledReadersCannotFillANodesMemory` and `TestStalledStrangersShareOneBoundOfBytes` made their args large by repeating a member 571 times, which is now [refused](one-meaning.md). They use a long number instead, and have 8,003 bytes where they had 7,995. Their limits are unchanged.
+- `TestEveryRouteServesItsOwnCallersAndNoOthers` let a key with only `manage` choose keepers. It now expects that to take `read` too ([WIRE13](bugs/WIRE13-a-blind-key-adds-a-reader.md)).
+- The API tests' stand-in for a node woke every stream whenever it was asked whether it was level, though it had no new block. A stranger's stream now asks that too, and so spun in virtual time. The stand-in now wakes none then.
+- `TestNothingGoesUnread` read `slots` into a field named `Slots`. The field now has that tag.
+
+## The backup of a halted node
+
+Nobody else has checked this yet. `TestAHaltedNodeCanBeBackedUp` forged an earlier backup that named a later block, and held no data. A backup's last block is now read only if it holds data, so the forgery has some. Its assertions are unchanged.
+## The twin
+
+Nobody else has checked these yet. See [restored halls](restored-halls.md).
+
+- The hall's stage compares its twin through `lab/twin`, which covers more of each block's effects than before, and remembers nothing. So `TestALiarsVoteWithOneSiteTooManyChangesNoOther` no longer asks for a cold twin.
+- The planted fault "a last appeal needs no sure count" replaces the new line of that rule.
+- Test stages now take a published template from the tests' table of parsed ones. So the meter of `cost_test.go` asks for a parser of its own, and still pays for each parse.
+- One trial in 16 of the swarm rehearses its blocks and has a twin. Its scenario, seed and limits are unchanged.
+## The cure of PRESS16
+
+Two cases pinned the dropping of a word after a number, in a field with no unit. Nobody else has checked these changes.
+
+- `TestQuantities` read "4,000 or more people" with no unit. It now reads that under the unit `people`, reads "4,000 or more" with none, and refuses "4 or more lakh".
+- `TestAFigureThatLosesItsBoundOrMultiplierIsAskedForOnceMore` gave "1200 minutes" for a figure that had lost its bound. It now gives "1,200".
+
+## A period's request
+
+Nobody else has checked this yet. `TestAPeriodNamesTheSameLastResultAfterACrash` spelt two members of its request in lower case, which the strict reader refuses. It now spells them as a node does.

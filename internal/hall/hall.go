@@ -15,6 +15,7 @@
 //	foresee.go   the duties of an appeal that has yet to reach the log
 //	snapshot.go  saving and restoring the state
 //	load.go      filling a hall from an upgrade's stream
+//	retrace.go   bringing it up to what a network has sealed, without counting votes
 package hall
 
 import (
@@ -69,12 +70,16 @@ func New(cfg Config, host Host) (*Hall, error) {
 	if err := cfg.Check(); err != nil {
 		return nil, err
 	}
-	h := &Hall{cfg: cfg, host: host.withDefaults(), clock: clock{Tick: firstTick, Beat: firstTick}}
-	h.books = accounts.New(cfg.accounts(), host.Host)
+	return around(accounts.New(cfg.accounts(), host.Host), cfg, host), nil
+}
+
+// around returns a hall that has some books, and no question.
+func around(books *accounts.Books, cfg Config, host Host) *Hall {
+	h := &Hall{cfg: cfg, host: host.withDefaults(), books: books, clock: clock{Tick: firstTick, Beat: firstTick}}
 	h.kernel = kernel.New(h.kernelHost(), h.newRoster())
 	h.view, h.steering = &h.kernel.View, steering.New(h.kernel, cfg.Steering)
 	h.steering.Timesheet = &h.books.Timesheet
-	return h, nil
+	return h
 }
 
 func (h *Hall) kernelHost() kernel.Host {
@@ -99,7 +104,7 @@ func (h *Hall) Apply(block Block) Effects {
 	}
 	h.clock.Stopped = h.books.IsClosed()
 	now := h.clock.tick(block)
-	h.kernel.Begin(now)
+	h.kernel.Begin(now, h.clock.forThrottle(now.Clock-h.Now().Clock))
 	if block.Change != nil {
 		h.change(block.Change)
 	}

@@ -6,6 +6,8 @@ and which test shows it. Those that are still open are in the [known issues](../
 ## Nodes that came to differ
 
 - [CLUE1](CLUE1-a-refused-vote-stays-in-a-cache.md): one lying validator changed a payment, respelled results and split the network (also CLUE2 and CLUE13)
+- [CLUE13](CLUE13-no-node-starts-again.md): after a divergence, no node started again, and no result could be read
+- [CRASHED1](CRASHED1-a-crash-of-all-and-a-divergence.md): if every node is killed and then diverges, the newest results are lost
 - [JURY5](JURY5-an-appeal-during-a-review.md): an appeal during a review spoiled its record, and a restart then stopped the network
 - [JURY6](JURY6-a-restart-forgets-a-subjects-pages.md): a restarted validator computed another state, and halted
 - [RACE1](RACE1-reading-ahead-beside-foreseeing.md): the shelf was read ahead into memory that others were reading
@@ -130,6 +132,7 @@ and which test shows it. Those that are still open are in the [known issues](../
 
 ## Overload
 
+- [BRIM1](BRIM1-one-appeal-stops-every-node.md): when an appeal on a busy policy ended, every node refused everyone for minutes
 - [V1](V1-no-door.md): overload was never refused, and acknowledged claims were lost to their patience
 - [V2](V2-one-line-for-all.md): new questions, or a neighbour's dead sites, kept parked claims from ever ending
 - [V3](V3-passed-over.md): a short outage on a busy network cost a claim its whole patience
@@ -394,6 +397,16 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [D78](D78-python-stays-at-a-dripping-node.md): one lying node could hold a Python stream for ever, and fill its memory
 - [D79](D79-a-slow-call-spoiled-its-connection.md): one slow change of a webhook spoiled its connection for good
 - [D80](D80-a-liar-chose-the-moment.md): one lying node could choose when a cover ended
+- [WIRE12](WIRE12-a-consent-rewrites-a-policy.md): a holder's consent rewrote its own policy
+- [WIRE11](WIRE11-a-one-off-with-two-meanings.md): a one-off was proved for sources that nobody read
+- [WIRE1](WIRE1-one-claim-stops-python.md): one claim stopped the Python SDK's stream and lists for good
+- [WIRE13](WIRE13-a-blind-key-adds-a-reader.md): a token that could not read opened private claims to another application
+- [WIRE2](WIRE2-lists-in-metadata-stop-go.md): lists in claims' metadata stopped the Go SDK's stream and lists
+- [WIRE5](WIRE5-change-all-drops-rows.md): `change_all` and `changeAll` took rows, renewed nothing and succeeded
+- [WIRE9](WIRE9-a-key-becomes-a-formula.md): a claimant's key became a formula in the payer's CSV export
+- [CLUE7](CLUE7-a-cut-off-node-serves-a-private-claim.md): a node that was cut off served a policy that had become private
+- [DAILY2](DAILY2-api-on-every-interface.md): with no `api` in its settings, a node served plain HTTP on every interface
+- [K36](K36-tokens-in-the-clear.md): a node took bearer tokens over plain HTTP at any address
 
 ## Found from outside
 
@@ -1033,3 +1046,23 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [READY1](READY1-a-ready-node-lost-what-it-had-fetched.md): a node that had become ready lost the history that it had just fetched
 - [HELM3](HELM3-a-restore-left-out-the-lost-file.md): `restore` said "Restored", and left out the file that was lost
 - [HELM7](HELM7-a-full-disk-jammed-keys-encrypt.md): after one full disk, `keys encrypt` and `keys decrypt` never worked again
+- [PLUG4](PLUG4-a-pause-redated-a-sweep.md): a pause gave an acknowledged sweep a later date, and its claims were denied
+- [PLUG2](PLUG2-a-watch-slept-through-a-deadline.md): a watch slept through a deadline and the end of cover
+- [PLUG1](PLUG1-a-move-made-a-watch-forget.md): a move made a watch pay against its own finding
+- [PLUG7](PLUG7-an-overturned-finding-kept-a-market-open.md): an overturned finding kept a watched market open for good
+- [PRESS1](PRESS1-an-updated-article-had-its-first-day.md): an updated article was dated by its first day
+- [PRESS2](PRESS2-an-hour-with-no-zone-was-utc.md): an hour with no zone was taken for UTC
+- [PRESS4](PRESS4-a-feeds-time-of-change-was-dropped.md): a feed's time of change was dropped
+- [PRESS5](PRESS5-a-rewritten-preview-was-silence.md): a preview that was rewritten as the report counted as silence
+- [PRESS6](PRESS6-an-eastern-markets-first-hours.md): a market east of UTC skipped the reports of its first hours
+- [PRESS7](PRESS7-a-rolled-sitemap-with-an-old-entry.md): one old entry made a rolled sitemap silent
+- [PRESS8](PRESS8-a-link-for-phones-replaced-the-address.md): a sitemap's link for phones replaced each address
+- [PRESS9](PRESS9-a-latin-name-in-a-japanese-headline.md): a Latin name in a Japanese headline was not found
+- [PRESS10](PRESS10-the-note-misstated-the-pages-time.md): the model was told a wrong time of publication
+- [PRESS16](PRESS16-an-unknown-multiplier-was-dropped.md): "nearly 2 mln" was read as nearly 2
+- [PRESS17](PRESS17-a-stale-copy-was-believed.md): a cached copy that said that it was stale was paid on
+- [PRESS18](PRESS18-a-learned-field-locked-a-validator-out.md): a field that a validator added by itself locked it out of its provider
+- [PRESS19](PRESS19-cached-tokens-were-taken-for-a-cut.md): tokens that a gateway counted as cached were taken for a cut prompt
+- [PRESS20](PRESS20-a-smaller-context-went-unseen.md): a cut prompt was believed once the server's context had shrunk
+- [PRESS24](PRESS24-a-429-inside-a-200-was-an-outage.md): a 429 inside a 200 was taken for an outage
+- [CRATE1 to CRATE6](CRATE1-six-faults-in-the-fixes-of-backups-and-imports.md): six faults in the fixes of backups and imports
