@@ -46,15 +46,19 @@ sources:
       wind: {type: int, at: USA_WIND, min: -1, max: 300, default: -1}
     where: '!row.kind.lowerAscii().contains("spur") && row.flags.substring(0, 1) in ["O", "V", "I"]'
     sort: row.time
-    # Nothing is reported until the storm is in the region, or while a fix there has no wind.
+    # Nothing is reported until the storm is in the region, or while a part of its track that could reach a circle
+    # is unknown. That is so if a fix has no wind, or if a hurricane has no fix for over six hours.
     silent: >-
       rows.all(r, distance_km(r.lat, r.lon, params.region_lat, params.region_lon) > params.region_km) ||
-      rows.exists(r, r.wind <= 0 && distance_km(r.lat, r.lon, params.region_lat, params.region_lon) <= params.region_km)
+      rows.exists(r, [rows.filter(later, later.time > r.time).first().orValue(r)].exists(next,
+        (r.wind <= 0 || next.wind <= 0 || hours(next.time - r.time) > 6.0 && (r.wind >= 64 || next.wind >= 64)) &&
+        distance_km(r.lat, r.lon, params.region_lat, params.region_lon) + distance_km(next.lat, next.lon, params.region_lat, params.region_lon) -
+          distance_km(r.lat, r.lon, next.lat, next.lon) <= 2.0 * (params.region_km - 300.0)))
     answer:
       began: rows.filter(r, distance_km(r.lat, r.lon, params.region_lat, params.region_lon) <= params.region_km)[0].time
       # An answer has room for a month of fixes. These are both ends of each segment that could pay.
       track: >-
-        rows.filter(r,
+        rows.filter(r, r.wind > 0 &&
           rows.exists(near, math.abs(hours(near.time - r.time)) <= 6.0 && near.wind >= 64) &&
           rows.exists(near, math.abs(hours(near.time - r.time)) <= 6.0 &&
             distance_km(near.lat, near.lon, params.region_lat, params.region_lon) <= params.region_km))

@@ -28,3 +28,17 @@ func (s *shape) justUnder(text string) (n interval, ok bool) {
 	n.low = max(n.low, s.limits().low)
 	return n, ok && f > 0
 }
+
+// Rounds reports whether a rough answer may be another of the same event with a figure rounded, by up to a fifth.
+func (t *Template) Rounds(rough, exact Answer) (rounds bool) {
+	a, b, ok := t.conclusive(rough, exact)
+	for i := 0; ok && i < len(t.rules); i++ {
+		r, x, y := &t.rules[i], a.body.checked.values[i], b.body.checked.values[i]
+		if r.kind == uncheckedRule || !r.field.numeric() || !r.applies(&a.body.checked) || !r.applies(&b.body.checked) || isInterval(x) || isInterval(y) {
+			continue
+		}
+		off := math.Abs(asFloat(x) - asFloat(y))
+		rounds = rounds || 0 < off && 5*off <= math.Abs(asFloat(x))
+	}
+	return rounds && !t.DatedApart(rough, exact)
+}

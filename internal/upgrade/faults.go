@@ -29,6 +29,7 @@ var faults = []fault{
 	{"What was the root cause of the outage", "suspected", "like outage_cause, its prompt does not rule out a cause that is only suspected"},
 	{"What was the final result of the match", "abandoned", "like match_market, its prompt does not say whether extra time counts, or rule out an abandoned match"},
 	{"What was the highest temperature recorded at", "the record", "like daily_high, its prompt does not rule out the record for that day"},
+	{"at: USA_WIND", "next.time", "like hurricane_cover, it denies a direct hit if the fix there is missing, and gives no answer if a distant fix has no wind"},
 }
 
 // faultOf returns the harm that a template may have from what it was copied from, or "".

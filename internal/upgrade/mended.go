@@ -14,7 +14,7 @@ var mended = []mending{
 		func(b *accounts.Books, p *accounts.Contract) bool {
 			return b.Template(p.Template).Parsed().ReadsByModel()
 		},
-		"These have pages read by a model. An hour with no zone, a rewritten article or a list that may have lost a report can now leave a claim unresolved that was paid or denied",
+		"These have pages read by a model. An hour with no zone, a rounded figure, a rewritten article or a list that may have lost a report can now leave a claim unresolved that was paid or denied",
 	},
 	{
 		func(b *accounts.Books, p *accounts.Contract) bool {

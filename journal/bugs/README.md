@@ -1059,3 +1059,6 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [PRESS19](PRESS19-cached-tokens-were-taken-for-a-cut.md): tokens that a gateway counted as cached were taken for a cut prompt
 - [PRESS20](PRESS20-a-smaller-context-went-unseen.md): a cut prompt was believed once the server's context had shrunk
 - [PRESS24](PRESS24-a-429-inside-a-200-was-an-outage.md): a 429 inside a 200 was taken for an outage
+- [PRESS11](PRESS11-a-round-figure-replaced-an-exact-one.md): "about 500" replaced a site's exact 472
+- [PRESS13](PRESS13-a-missing-fix-denied-a-direct-hit.md): one missing fix denied a hurricane's direct hit, and a distant fix with no wind voided one (PLUG8)
+- [PRESS14](PRESS14-an-aftershock-denies-a-rolled-off-shock.md): an aftershock denies a main shock that has left the week's feed
