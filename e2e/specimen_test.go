@@ -108,7 +108,11 @@ func (n *oldNetwork) call(v int, token, path, key, body string, reply any) (stat
 	response, err := http.DefaultClient.Do(request)
 	n.check(err)
 	defer response.Body.Close()
-	n.check(json.NewDecoder(response.Body).Decode(reply))
+	said, err := io.ReadAll(response.Body)
+	n.check(err)
+	if err := json.Unmarshal(said, reply); err != nil {
+		n.Fatalf("%s got %d, %.500s: %v", path, response.StatusCode, said, err)
+	}
 	return response.StatusCode
 }
 
