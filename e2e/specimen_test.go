@@ -3,6 +3,7 @@ package e2e
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"fmt"
@@ -39,10 +40,12 @@ type oldNetwork struct {
 	Named        map[string]string // the ids of further questions, from rules 5 on,
 	LaterExports map[string]string `json:"later_exports"` // and by the same names, the exports of those that had ended
 	Timesheet    timesheet
-	Reads        []struct {
-		App, Path string
-		Reply     any
-	}
+	Reads        []oldRead
+}
+
+type oldRead struct {
+	App, Path string
+	Reply     any
 }
 
 type oldQuestion struct {
@@ -98,22 +101,32 @@ func unpackSpecimen(t *testing.T, rules string) *oldNetwork {
 // call sends a request with one of the old tokens, as curl would. With a body it is a POST.
 func (n *oldNetwork) call(v int, token, path, key, body string, reply any) (status int) {
 	n.Helper()
-	request, err := http.NewRequestWithContext(n.ctx, http.MethodGet, n.Cluster.Node(v).URL+path, bytes.NewBufferString(body))
+	status, err := n.send(v, token, path, key, body, reply)
 	n.check(err)
+	return status
+}
+
+// send is call for any goroutine.
+func (n *oldNetwork) send(v int, token, path, key, body string, reply any) (status int, _ error) {
+	request, err := http.NewRequestWithContext(n.ctx, http.MethodGet, n.Cluster.Node(v).URL+path, bytes.NewBufferString(body))
+	if err != nil {
+		return 0, err
+	}
 	request.Header.Set("Authorization", "Bearer "+n.Tokens[token])
 	if body != "" {
 		request.Method = http.MethodPost
 		request.Header.Set("Idempotency-Key", key)
 	}
 	response, err := http.DefaultClient.Do(request)
-	n.check(err)
+	if err != nil {
+		return 0, err
+	}
 	defer response.Body.Close()
 	said, err := io.ReadAll(response.Body)
-	n.check(err)
-	if err := json.Unmarshal(said, reply); err != nil {
-		n.Fatalf("%s got %d, %.500s: %v", path, response.StatusCode, said, err)
+	if err := cmp.Or(err, json.Unmarshal(said, reply)); err != nil {
+		return 0, fmt.Errorf("%s got %d, %.500s: %w", path, response.StatusCode, said, err)
 	}
-	return response.StatusCode
+	return response.StatusCode, nil
 }
 
 // contents returns the files of the databases in a directory.
