@@ -5,7 +5,6 @@ import (
 	"reflect"
 
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/record"
 	"github.com/tallyhall/tallyhall/internal/upgrade/layout"
 	"github.com/tallyhall/tallyhall/internal/upgrade/stream"
 )
@@ -45,15 +44,7 @@ func (k *Kernel) CarryQuestion(kept *stream.KeptQuestion) error {
 	if kept.Record != nil {
 		k.host.Books.Unload(r, s.Size)
 	}
-	if s.Stay.Since > 0 {
-		q.noteUntried(k.state.Elapsed.Clock, record.Well)
-	}
-	r.MarkCarried()
-	if s.Refuting != nil {
-		s.Refuting.Carried = true
-	}
-	s.Turn, s.Passed, s.Waits, s.Disputed, s.Stay = 0, nil, 0, false, stay{}
-	s.KeptWaiting, s.Queued, s.Extended, s.LackedPages, s.MissedPages, s.TryDue = 0, 0, 0, 0, 0, 0
+	k.breakOff(q)
 	k.shelveCarried(q, new(sweep)) // One may have been under way.
 	return nil
 }

@@ -10,6 +10,7 @@
 //	keeping it      keep.go checkpoint.go
 //	readers         archive.go wait.go early.go
 //	checking it     scrub.go scrub_heights.go examine.go fork.go
+//	without replay  load.go retrace.go
 package replica
 
 import (
@@ -25,7 +26,6 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api/view"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/durable"
 	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/node/home"
 	"github.com/tallyhall/tallyhall/internal/opentree"
@@ -66,6 +66,7 @@ type Replica struct {
 	hall   *hall.Hall
 	epoch  atomic.Pointer[Epoch]
 
+	hadApplied  uint64 // the highest height of which the store had anything, when it was opened
 	collector   *seal.Collector
 	link        record.Link       // the last height that needed a seal
 	noticed     record.Digest     // the chain of the notices since then
@@ -115,22 +116,16 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 	r.epoch.Store(r.ahead.Load())
 	r.latest.Store(nothingPending(0))
 	r.trees, _ = lru.New[uint64, *seal.Tree](recentTrees) // fails only for a size below 1
-	host := hall.Host{
-		Archive: archive{r},
-		Serves:  func(v record.Validator) bool { return v == self },
-		Host: accounts.Host{
-			Shelf: s.Shelf, Spread: onEveryCore,
-			Signed: func(request *record.Request, key ed25519.PublicKey) bool {
-				return r.signed(r.applying, request, key)
-			},
-		},
-	}
+	host := r.host(self)
 	var err error
 	if r.collector, err = seal.NewCollector(network, genesis.Seal); err != nil {
 		return nil, fmt.Errorf("the genesis: %w", err)
 	}
 	r.verifier, r.Forerunner.Combined = r.collector.Verifier, r.onCombined
 	r.early.heights, r.early.news = map[uint64]*earlyHeight{}, make(chan struct{}, 1)
+	if r.hadApplied, err = s.LastApplied(); err != nil {
+		return nil, err
+	}
 	saved, err := s.Checkpoint()
 	switch {
 	case err != nil:
@@ -141,6 +136,19 @@ func Open(network record.Network, genesis *home.Genesis, self record.Validator, 
 		err = r.restore(saved, host)
 	}
 	return r, err
+}
+
+func (r *Replica) host(self record.Validator) hall.Host {
+	return hall.Host{
+		Archive: archive{r},
+		Serves:  func(v record.Validator) bool { return v == self },
+		Host: accounts.Host{
+			Shelf: r.store.Shelf, Spread: onEveryCore,
+			Signed: func(request *record.Request, key ed25519.PublicKey) bool {
+				return r.signed(r.applying, request, key)
+			},
+		},
+	}
 }
 
 // Apply decides the next block and keeps it. After an error the replica must not be used.
@@ -229,6 +237,11 @@ func (r *Replica) root(block *Block, d *Decision) error {
 		if err := r.store.Err(); err != nil {
 			return err // The statements rest on what it could not read.
 		}
+	}
+	if err := r.holdToStore(block, d); err != nil {
+		return err
+	}
+	if needsSeal {
 		tree := seal.NewTree(written.Level.Leaves)
 		r.trees.Add(block.Height, tree)
 		r.link = record.Link{Height: block.Height, Root: tree.Root()}
@@ -236,9 +249,6 @@ func (r *Replica) root(block *Block, d *Decision) error {
 		d.Sign = new(r.link)
 	} else {
 		r.responses.noneNeeded(block.Height)
-	}
-	if d.replayed && !slices.Equal(written.Level.Leaves, block.stored) {
-		return r.store.Fail(durable.Corruptf("replaying a block gave another root than the store has"))
 	}
 	return nil
 }
