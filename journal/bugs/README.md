@@ -1065,3 +1065,6 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [PRESS19](PRESS19-cached-tokens-were-taken-for-a-cut.md): tokens that a gateway counted as cached were taken for a cut prompt
 - [PRESS20](PRESS20-a-smaller-context-went-unseen.md): a cut prompt was believed once the server's context had shrunk
 - [PRESS24](PRESS24-a-429-inside-a-200-was-an-outage.md): a 429 inside a 200 was taken for an outage
+- [PLUG9](PLUG9-a-market-past-its-cover-is-denied.md): a market whose cover has ended gives `denied` for a Yes (open)
+- [PLUG6](PLUG6-a-sweep-misses-sites-in-another-order.md): a sweep leaves out a policy that lists its sites in another order (open)
+- [PLUG5](PLUG5-a-watch-on-a-dead-feed-says-ok.md): a watch whose only feed is gone says that it is ok (open)
