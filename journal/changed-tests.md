@@ -120,3 +120,8 @@ Two cases pinned the dropping of a word after a number, in a field with no unit.
 ## A period's request
 
 Nobody else has checked this yet. `TestAPeriodNamesTheSameLastResultAfterACrash` spelt two members of its request in lower case, which the strict reader refuses. It now spells them as a node does.
+
+## A busy and careless provider
+
+`TestASeatCommitsThroughABusyAndCarelessProvider` failed once in CI, and in none of 400 runs by itself. Its first calls run at once. If the refusal is the last outcome that the judge hears, the judge rightly probes its model.
+The mock answered that probe with a page's reading, which counted as a second malformed reply. It now answers a probe properly, and the count of pages leaves probes out. Every other assertion is unchanged.

@@ -99,7 +99,7 @@ func TestQuantities(t *testing.T) {
 	for _, c := range [][3]string{
 		{"", "$27.2 billion", "27200000000"}, {"billions of dollars", "$27.2 billion", "27.2"}, {"USD million", "1.5bn", "1500"}, {"billion", "27.2", "27.2"},
 		{"°F", "33°F", "33"}, {"degrees Fahrenheit", "33 degrees", "33"}, {"", "33°F", "33"}, {"celsius", "-4 °C", "-4"}, {"celsius", "33°F", ""},
-		{"", "more than 4,000", `{"over":4000}`}, {"", "4,000 or more", `{"at_least":4000}`}, {"people", "4,000 or more people", `{"at_least":4000}`}, {"", "4 or more lakh", ""},
+		{"", "more than 4,000", `{"over":4000}`}, {"", "4,000 or more people", `{"at_least":4000}`}, {"", "4,000 or more", `{"at_least":4000}`}, {"people", "4,000 or more people", `{"at_least":4000}`}, {"", "4 or more lakh", ""},
 		{"hours", "two to three days", `{"at_least":48,"at_most":72}`},
 		{"billions of dollars", "$27,200,000,000", ""}, {"billions of dollars", "27,200,000,000 dollars", ""}, {"USD million", "$5 to $6 million", `{"at_least":5,"at_most":6}`},
 		{"dollars", "¥500 million", ""}, {"dollars", "€5-6", ""}, {"CHF", "over €5", ""}, {"EUR", "€5", "5"}, {"dollars per barrel", "$80", "80"},

@@ -129,7 +129,9 @@ var secondsIn = map[string]float64{
 var zerosIn = map[string]int{"k": 3, "thousand": 3, "million": 6, "bn": 9, "billion": 9, "trillion": 12}
 
 // plainUnits are all that a field with no unit overlooks after a number. Any other word may be a multiplier or a bound, in some language.
-var plainUnits = []string{"percent", "dollar", "euro", "pound", "celsius", "fahrenheit"}
+var plainUnits = strings.Fields(`percent dollar euro pound celsius fahrenheit
+	people person resident customer passenger worker voter student patient death case home house household building
+	vote seat job flight ship vessel vehicle car unit point goal time`)
 
 var numberWords = strings.Fields("zero one two three four five six seven eight nine ten eleven twelve")
 

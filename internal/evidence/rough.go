@@ -1,6 +1,9 @@
 package evidence
 
 import (
+	"bytes"
+	"encoding/json"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -11,8 +14,15 @@ import (
 
 // A follow-up often rounds what an earlier article gave exactly: 472 homes become "about 500". It does not withdraw that figure.
 
+const (
+	hedge  = `(?:\b(?:about|around|roughly|approximately|approx\.?|some|an estimated|close to) |[~≈] ?)(?:us)?[$€£¥]?`
+	digits = `\d+(?:[,.]\d+)*`
+)
+
+var hedgedDigits, numberIn = regexp.MustCompile(hedge + digits), regexp.MustCompile(digits)
+
 // hedged finds a rough figure, and any "at" that makes it a time of day.
-var hedged = dfa.MustCompile(`(\bat )?(?:\b(?:about|around|roughly|approximately|approx\.?|some|an estimated|close to) |[~≈] ?)(?:us)?[$€£¥]?` +
+var hedged = dfa.MustCompile(`(\bat )?` + hedge +
 	`(?:\d|(?:an?|half|one|two|three|four|five|six|seven|eight|nine|ten|eleven|twelve|[a-z]+teen|(?:twen|thir|for|fif|six|seven|eigh|nine)ty)\b)`)
 
 // isRough reports whether a page's report gives a rough figure. One that corrects another has the last word.
@@ -21,7 +31,24 @@ func (p *Page) isRough() bool {
 	if p.IsCorrection || !hedged.MatchString(passage) || revision.MatchString(passage) {
 		return false
 	}
+	for _, figure := range numberIn.FindAllString(hedgedDigits.ReplaceAllString(passage, ""), -1) {
+		if hasNumber(p.Own.Answer, strings.ReplaceAll(figure, ",", "")) { // What is rough is then something else, as in "53 hours, with about 200 lorries".
+			return false
+		}
+	}
 	return slices.ContainsFunc(hedged.FindAllStringSubmatch(passage, -1), func(match []string) bool { return match[1] == "" })
+}
+
+// hasNumber reports whether one of an answer's numbers is written so.
+func hasNumber(answer contract.Answer, figure string) bool {
+	tokens := json.NewDecoder(bytes.NewReader(answer.JSON()))
+	tokens.UseNumber()
+	for token, err := tokens.Token(); err == nil; token, err = tokens.Token() {
+		if token == json.Number(figure) {
+			return true
+		}
+	}
+	return false
 }
 
 // WithExact gives a rough report, as a doubt, the site's last exact report before it, if it may be a rounding of that.

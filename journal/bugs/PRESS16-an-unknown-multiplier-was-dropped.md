@@ -8,4 +8,4 @@ A tester of the way from a page to a vote found it. A market on 100,000 closed o
 
 **Test.** `TestAnUnknownWordAfterANumberIsNeverDropped`.
 
-**Cost, and what is left.** "620 homes" costs a second call, and the page is not read if the model insists on it.
+**Cost, and what is left.** An uncommon noun, as in "620 barns", costs a second call, and the page is not read if the model insists on it.

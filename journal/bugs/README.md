@@ -1072,3 +1072,5 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [PLUG9](PLUG9-a-market-past-its-cover-is-denied.md): a market whose cover has ended gives `denied` for a Yes (open)
 - [PLUG6](PLUG6-a-sweep-misses-sites-in-another-order.md): a sweep leaves out a policy that lists its sites in another order (open)
 - [PLUG5](PLUG5-a-watch-on-a-dead-feed-says-ok.md): a watch whose only feed is gone says that it is ok (open)
+- [QUILL1](QUILL1-any-rough-number-revived-an-old-figure.md): any rough number in a passage revived a figure that had been superseded
+- [QUILL2](QUILL2-a-count-of-people-was-refused.md): "more than 400,000 people" was refused in a field with no unit

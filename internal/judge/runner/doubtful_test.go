@@ -45,7 +45,7 @@ award: 0`)))
 		read := func(figure string) (judge.Reply, error) {
 			return parseReading(`{"answer":{"count":"`+figure+`"},"quote":"They were counted"}`, &judge.Call{Template: template, Page: judge.Page{Text: "They were counted."}})
 		}
-		for _, figure := range []string{"2 mln", "5 lakh", "2 millions", "3 milliards", "about 4 score", "2 days", "620 homes"} {
+		for _, figure := range []string{"2 mln", "5 lakh", "2 millions", "3 milliards", "about 4 score", "2 days", "620 dozen"} {
 			if reply, err := read(figure); !errors.Is(err, judge.ErrMalformed) {
 				t.Errorf("under %s, the model is not asked again about %q: %+v", rule, figure, reply)
 			}

@@ -8,7 +8,7 @@ import (
 
 // The threshold is 48 hours. Each paper has an article on each day from Monday.
 func TestARoughFigureDoesNotReplaceTheExactOneThatItRounds(t *testing.T) {
-	figure := regexp.MustCompile(`closed for (?:about |roughly )?(\d+) hours`)
+	figure := regexp.MustCompile(`closed for (?:about |roughly )?(\d+) hours.*`)
 	for _, c := range []struct {
 		says []string
 		want string
@@ -20,6 +20,7 @@ func TestARoughFigureDoesNotReplaceTheExactOneThatItRounds(t *testing.T) {
 		{[]string{"47", "53"}, paid},
 		{[]string{"47", "53", "about 53"}, paid},
 		{[]string{"about 47", "53"}, paid},
+		{[]string{"47", "53 hours, with waits of about 20"}, paid},
 	} {
 		t.Run(fmt.Sprint(c.says), func(t *testing.T) {
 			s := newSeat(t, byFeeds)

@@ -42,9 +42,14 @@ func assigned(dir string, web Web, m Model, duty kernel.Duty) (*Runner, chan rec
 func TestASeatCommitsThroughABusyAndCarelessProvider(t *testing.T) {
 	virtual.Bubble(t, func(t *testing.T) {
 		var calls atomic.Int32
+		var probes atomic.Uint64
 		d, sent := sitting(t,
 			webFunc(func(url string) source.Page { return source.Page{URL: url, Outcome: source.Read, Text: page} }),
-			modelFunc(func(model.Request) (string, error) {
+			modelFunc(func(r model.Request) (string, error) {
+				if strings.Contains(r.Instructions+r.Material, "It is a greeting.") { // If a failure is the last that it heard, the judge probes its model.
+					probes.Add(1)
+					return "true", nil
+				}
 				switch calls.Add(1) {
 				case 1:
 					return "", model.ErrBusy
@@ -69,7 +74,7 @@ func TestASeatCommitsThroughABusyAndCarelessProvider(t *testing.T) {
 		if c := d.Counts(); c.Votes != 1 || c.VoteTime <= 0 {
 			t.Errorf("it counted %d votes, which took %v", c.Votes, c.VoteTime)
 		}
-		if c := d.Counts(); c.Fetches != 3 || c.Busy != 1 || c.Malformed != 1 || c.PagesRead != c.Calls-1 || c.InputTokens != 100*c.Calls {
+		if c := d.Counts(); c.Fetches != 3 || c.Busy != 1 || c.Malformed != 1 || c.PagesRead != c.Calls-1-probes.Load() || c.InputTokens != 100*c.Calls {
 			t.Errorf("got %+v", c)
 		}
 	})
