@@ -1074,3 +1074,48 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [PLUG5](PLUG5-a-watch-on-a-dead-feed-says-ok.md): a watch whose only feed is gone says that it is ok (open)
 - [QUILL1](QUILL1-any-rough-number-revived-an-old-figure.md): any rough number in a passage revived a figure that had been superseded
 - [QUILL2](QUILL2-a-count-of-people-was-refused.md): "more than 400,000 people" was refused in a field with no unit
+- [CLUE8](CLUE8-K22-no-retry-after-outage.md): a true claim that met an outage is lost when the cover ends (open)
+- [DUES4](DUES4-a-vague-date-costs-a-later-claim.md): a vague date cuts a later claim, and no result is `unresolved` (open)
+- [JURY4](JURY4-an-update-that-changes-the-award-gets-no-time.md): an update that changes the award voids a true claim in three seconds, if it reaches some seats late (open)
+- [HULL4](HULL4-a-claim-that-queued-gets-no-time-for-an-update.md): a claim that has queued gets no time for an update to spread, and is voided in two seconds (open)
+- [JURY2](JURY2-a-neighbour-costs-a-claim-its-readings.md): a clear claim ends undetermined because another policy's claim leads its hearing (open)
+- [JURY3](JURY3-the-kept-reading-is-never-made.md): with one validator down, a divided count waits out its patience and never reads the settled pages (open)
+- [CLUE11](CLUE11-OLD19-passing-conflict.md): sites that conflict for 30 s void a claim, and a true answer under appeal (open)
+- [HULL1](HULL1-an-old-draw-ignores-the-newcomers.md): after validators are added, open claims and appeals are voided while under a third are down (open)
+- [PRESS3](PRESS3-so-far-outranks-the-final-figure.md): "20 hours so far" outranks the final 53 hours, if the follow-up is vaguely dated (open)
+- [PRESS21](PRESS21-two-launches-split-the-validators.md): a market on something that happened twice ends undetermined, though all say Yes (open)
+- [PRESS22](PRESS22-four-launches-are-a-conflict.md): four reports of Yes on one site are a conflict (open)
+- [PRESS15](PRESS15-a-status-page-with-an-old-stamp.md): a status page with an old stamp can report no new closure (open)
+- [PRESS23](PRESS23-a-space-in-a-time-is-a-dispute.md): a time with a stray space is never repaired, and is called a dispute (open)
+- [CLUE5](CLUE5-PAY11-paid-twice.md): one closure is paid twice after a correction (open)
+- [PLUG3](PLUG3-one-storm-is-paid-twice.md): `hurricane_cover` pays one storm twice when the archive adds its early days (open)
+- [CLUE6](CLUE6-K10-barred-appeal.md): an insurer that has lost appeals cannot stop a wrong payout (open)
+- [BRIM4](BRIM4-a-timely-appeal-is-refused-until-too-late.md): windows run on while every node refuses appeals, so a timely appeal is never heard (open)
+- [HULL2](HULL2-a-claimants-links-crowd-out-a-correction.md): a claimant's links crowd the payer's correction out of an appeal, and it is paid (open)
+- [HULL3](HULL3-a-dropped-payer-cannot-appeal.md): claims on a dropped application's policies are taken and paid, though it cannot appeal (open)
+- [CLUE10](CLUE10-E89-first-page-denies.md): a first page of data, or a renamed field, denies a true claim (open)
+- [PRESS12](PRESS12-an-abandoned-feed-is-silence.md): a feed that was abandoned long ago counts as silence, and closes a market on No (open)
+- [JURY1](JURY1-a-second-reading-waits-for-a-needless-site.md): a second reading waits an hour for a site that cannot change the payment (open)
+- [CLUE12](CLUE12-K30-claim-rests.md): a claim rests after its page has settled, and gives a false reason (open)
+- [PLUG10](PLUG10-hurricane-cover-takes-eight-claims-a-second.md): `hurricane_cover` takes only eight claims a second (open)
+- [HELM6](HELM6-the-log-stays-halted-after-vouch.md): the log stays halted after `vouch`, with three of four validators running (open)
+- [BRIM2](BRIM2-seventeen-queues-saturate-the-hall.md): with over 16 queues, a backlog saturates every hall and stops draining (open)
+- [BRIM3](BRIM3-a-stream-slows-with-others-results.md): a neighbour's ten results a second make your stream four times slower, or worse (open)
+- [CORE4](CORE4-a-served-result-is-withheld-after-a-restart.md): after a restart, a result that the node has served gets 503 for as long as the log is halted (open)
+- [VAULT10](VAULT10-a-rejoin-refuses-the-only-copy.md): a wiped node never becomes ready, though a peer has every result of the lost pack (open)
+- [VAULT6](VAULT6-a-later-archive-cannot-mend-the-first.md): an archive that was set up later cannot mend the first (open)
+- [VAULT2](VAULT2-a-lost-pack-blocks-erasure.md): once a claim's pack is lost, its statement can never be erased (open)
+- [VAULT5](VAULT5-a-slow-archive-stops-new-business.md): with a slow archive, four reads of old claims stop new policies, lists and events for everyone (open)
+- [VAULT9](VAULT9-one-lost-pack-stops-everyones-lists.md): one lost pack and a restart stop the lists and totals of applications that had nothing in it (open)
+- [VAULT3](VAULT3-backup-copies-the-archive.md): a backup copies an archive that is linked inside the validator's directory, and fails when that is away (open)
+- [DAILY3](DAILY3-same-facts-two-outcomes.md): the same exact answer is `unresolved` once, and `awarded` the next time (open)
+- [CORE3](CORE3-a-total-misses-a-claim-that-is-appealed-meanwhile.md): a total, or one page of a list, misses a claim that is appealed meanwhile (open)
+- [CORE2](CORE2-a-wait-that-times-out-gets-503-on-distant-links.md): among distant validators, a wait that times out gets 503 and not 200 (open)
+- [DUES10](DUES10-a-back-test-misses-a-lesser-quake.md): a back-test of `earthquake_cover` misses a loss that a network pays (open)
+- [DUES7](DUES7-try-reads-cover-dates-in-utc.md): `contract try` denies the first day of cover that a network pays (open)
+- [WIRE4](WIRE4-a-late-renewal-hangs-an-import.md): one late renewal hangs `import --update`, if replies take a second (open)
+- [WIRE8](WIRE8-a-mistyped-adjuster-has-no-row.md): a mistyped adjuster fails an import with the wrong index, and stops `create_each` (open)
+- [WIRE10](WIRE10-the-last-releases-verify-calls-results-false.md): the last release's `verify` calls true results false, and the changelog does not warn (open)
+- [DAILY5](DAILY5-claims-cost-more-than-the-bill.md): claims are charged tokens for seats that read nothing (open)
+- [DAILY7](DAILY7-open-ended-date-9999.md): a book that ends on 9999-12-31 imports, but cannot be back-tested or updated (open)
+- [DAILY8](DAILY8-doctor-misses-a-removal.md): `doctor` tells a removed validator to fetch its share again (open)
