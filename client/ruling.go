@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/strictjson"
 )
 
 // A LossDate is when both sides of a policy say that the loss behind an unresolved claim began. See [Move].
@@ -48,7 +50,7 @@ func (c *Client) Adjust(ctx context.Context, id string, answer json.RawMessage, 
 // RulingRow returns the row by which [Client.AskAll] rules on one claim of many. Its key is
 // ID/ruling, or ID/dated-ruling once both sides have signed a date, since the claim may then have one more.
 func (c *Client) RulingRow(ctx context.Context, q *Question, answer json.RawMessage) (Row, error) {
-	row := Row{Contract: q.Contract, Key: q.ID + "/ruling", Metadata: q.Metadata, Links: q.Links}
+	row := Row{Contract: q.Contract, Key: q.ID + "/ruling", Links: q.Links}
 	stands, err := c.Adjustment(ctx, q.ID)
 	if err != nil {
 		return row, err
@@ -59,8 +61,17 @@ func (c *Client) RulingRow(ctx context.Context, q *Question, answer json.RawMess
 	if _, earlier := record.CutAdjustment(q.Args); earlier != nil {
 		given.AskedAt = earlier.AskedAt
 	}
+	copied, metadata := strictjson.RespellClaim(q.Args, q.Metadata) // Earlier rules took what today's refuse.
+	if stands.Ruling != "" && (!bytes.Equal(copied, q.Args) || !bytes.Equal(metadata, q.Metadata)) {
+		ruling, err := c.Get(ctx, stands.Ruling)
+		if err != nil {
+			return row, err
+		}
+		copied, metadata = ruling.Args, ruling.Metadata // A repeat is spelled like the first, whichever rules took that.
+	}
+	row.Metadata = metadata
 	args := map[string]json.RawMessage{}
-	_ = json.Unmarshal(q.Args, &args) // They were taken.
+	_ = json.Unmarshal(copied, &args) // They were taken.
 	if args[record.RulingArg], err = json.Marshal(given); err != nil {
 		return row, fmt.Errorf("%w: the answer: %w", ErrUnsendable, err)
 	}

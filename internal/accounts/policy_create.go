@@ -102,6 +102,9 @@ func (b *Books) newPolicies(v *requestState, template *Template) (drafts, made [
 	v.work += time.Duration(len(v.Body)) * byteWork
 	var policies []record.Policy
 	if err := strictjson.Unmarshal(v.Body, &policies); err != nil {
+		if b.wereMade(v, template) {
+			return nil, nil, nil
+		}
 		return nil, nil, refusal(Invalid, "contracts", "send a JSON array of objects, each with an id and params: %v", err)
 	}
 	origins := make(map[string][8]byte, len(policies))

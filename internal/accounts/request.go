@@ -282,7 +282,7 @@ func (b *Books) consider(v *requestState) (Action, *Refusal) {
 	if refusal := v.permitted(); refusal != nil {
 		return nil, refusal
 	}
-	if refusal := v.checkVerbatim(); refusal != nil {
+	if refusal := b.checkVerbatim(v); refusal != nil {
 		return nil, refusal
 	}
 	switch v.Kind {

@@ -79,6 +79,22 @@ func TestAClaimThatEarlierRulesTookIsNotRefusedWhenItIsSentAgain(t *testing.T) {
 	s.want(taken, r)
 }
 
+func TestAWriteThatEarlierRulesTookIsNotRefusedWhenItIsSentAgain(t *testing.T) {
+	s := newStage(t)
+	s.create("p", "")
+	for body, code := range map[string]accounts.RefusalCode{
+		`[{"ID":"p","params":{"place":"kessa"}}]`:                                       taken,
+		`[{"ID":"p","params":{"place":"other"}}]`:                                       accounts.Invalid,
+		`[{"ID":"p","params":{"place":"kessa"}},{"id":"q","params":{"place":"kessa"}}]`: accounts.Invalid,
+	} {
+		s.want(code, s.request("insurer", record.Create, "closure", body))
+	}
+	sweep := resigned(s.request("insurer", record.AskAll, "p", "{}"), func(r *record.Request) { r.Metadata = []byte(`{"note":"\ud83d"}`) })
+	s.books.KeepAsTaken(&sweep)
+	s.want(taken, sweep)
+	s.want(accounts.Invalid, resigned(sweep, func(r *record.Request) { r.Key = "another" }))
+}
+
 func TestAConsentMakesTheMoveThatWasProposed(t *testing.T) {
 	s := newStage(t)
 	s.want(taken, s.request("insurer", record.Publish, "", "version: 2\n"+closure))

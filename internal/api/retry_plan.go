@@ -47,7 +47,7 @@ func (s *server) planRetry(ctx context.Context, in *QuestionPath) (plan *client.
 			plan = &client.RetryPlan{Questions: retryRows(q, c, template.PaysByIncident())}
 		}
 	})
-	return plan, cmp.Or(err, refusal)
+	return s.respell(plan, who.app), cmp.Or(err, refusal)
 }
 
 // mayRetry refuses a new question that could be paid beside another, or that would not be the same claim.

@@ -65,6 +65,7 @@ func LiftStatement(args []byte) (rest []byte, statement string, err error) {
 		return args, "", nil
 	}
 	var kept [][]byte
+	var isLifted bool
 	for decoder.More() {
 		from := decoder.InputOffset()
 		name, nameErr := decoder.Token()
@@ -74,9 +75,13 @@ func LiftStatement(args []byte) (rest []byte, statement string, err error) {
 		}
 		if name != "statement" {
 			kept = append(kept, bytes.TrimPrefix(args[from:decoder.InputOffset()], []byte(",")))
+			continue
+		} else if isLifted {
+			return nil, "", errors.New("it is given twice")
 		} else if !utf8.Valid(value) || json.Unmarshal(value, &statement) != nil {
 			return nil, "", errors.New("a statement is a string, in UTF-8")
 		}
+		isLifted = true
 	}
 	return slices.Concat([]byte("{"), bytes.Join(kept, []byte(",")), []byte("}")), statement, nil
 }

@@ -1065,3 +1065,5 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [PRESS19](PRESS19-cached-tokens-were-taken-for-a-cut.md): tokens that a gateway counted as cached were taken for a cut prompt
 - [PRESS20](PRESS20-a-smaller-context-went-unseen.md): a cut prompt was believed once the server's context had shrunk
 - [PRESS24](PRESS24-a-429-inside-a-200-was-an-outage.md): a 429 inside a 200 was taken for an outage
+- [PRISM1](PRISM1-an-old-claim-had-no-retry-or-ruling.md): after the upgrade, an old claim could have no retry and no ruling
+- [PRISM2](PRISM2-a-repeat-after-the-upgrade-was-refused.md): a creation or sweep that was taken got 422 when it was repeated after the upgrade

@@ -5,6 +5,7 @@ import { askInBatches, type RowResult } from "./batch.js";
 import { Bundler } from "./bundler.js";
 import { enough, inFull, Witnesses } from "./nodes.js";
 import { believed, read } from "./reading.js";
+import { isInBounds, respelled } from "./respell.js";
 import { inScope, type Scope } from "./scope.js";
 import { json, part, Session, type Config, type Envelope } from "./session.js";
 import { digest, questionId, textHash, type Request } from "./signing.js";
@@ -114,13 +115,13 @@ export class Tallyhall extends Office {
     options?: CallOptions & { reason?: string },
   ): Promise<Acknowledged> {
     const [claim, { signed }] = await Promise.all([this.get(id, options), this.adjustment(id, options)]);
-    const args = claim.args as { "@ruling"?: { asked_at: string } };
+    const args = respelled(claim.args) as { "@ruling"?: { asked_at: string } };
     const ruling = { claim: id, asked_at: args["@ruling"]?.asked_at ?? claim.asked_at, answer };
     const row = {
       contract: claim.contract,
       key: `${id}/${signed ? "dated-ruling" : "ruling"}`,
       args: { ...args, "@ruling": ruling },
-      metadata: claim.metadata as Row["metadata"],
+      metadata: isInBounds(claim.metadata) ? (respelled(claim.metadata) as Row["metadata"]) : undefined,
       links: claim.links ?? undefined,
     };
     return this.ask({ ...row, statement: options?.reason }, options);

@@ -41,11 +41,16 @@ export async function openRule(id) {
   open(ruleForm);
 }
 
+// Rules 5 took half of a surrogate pair, which is now refused. This writes it as the validators read it.
+const respelled = value => typeof value === "string" ? value.toWellFormed()
+  : Array.isArray(value) ? value.map(respelled)
+  : value && typeof value === "object" ? Object.fromEntries(Object.entries(value).map(respelled)) : value;
+
 onSubmit(ruleForm, async () => {
   const { claim: { id, contract, args, asked_at, metadata, links }, stands, answer } = ruled;
   const ruling = { claim: id, asked_at: args["@ruling"]?.asked_at ?? asked_at, answer: valuesIn(ruleForm, answer) };
   const key = `${id}/${stands.signed ? "dated-ruling" : "ruling"}`;
-  location.hash = await ask({ contract, key, args: { ...args, "@ruling": ruling }, metadata, links, statement: ruleForm.reason.value.trim() }).catch(error => {
+  location.hash = await ask({ contract, key, args: { ...respelled(args), "@ruling": ruling }, metadata: respelled(metadata), links, statement: ruleForm.reason.value.trim() }).catch(error => {
     if (error.code === "idempotency_key_reused") error.message = "Your ruling has been filed already, as it was first sent. Nothing more was filed.";
     error.message = error.message.replace(/^answer[.:] ?/, match => match.includes(".") ? "" : "This answer ");
     throw error;

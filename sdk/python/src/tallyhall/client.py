@@ -21,6 +21,7 @@ from .nodes import Nodes, Witnesses
 from .office import Office
 from .policies import Policies
 from .reading import believed, read
+from .respell import is_in_bounds, respelled
 from .session import Session, part
 from .signing import Kind, Signer, compact, question_id, text_hash
 from .standing import RESULT_TYPES
@@ -167,9 +168,10 @@ class Tallyhall(Policies, Office):
         if isinstance(claim, Open):
             raise ValueError(f"question {id} has not ended")
         asked_at = claim.args.get("@ruling", {}).get("asked_at", claim.asked_at.isoformat())
-        args = claim.args | {"@ruling": {"claim": id, "asked_at": asked_at, "answer": dict(answer)}}
+        args = respelled(claim.args) | {"@ruling": {"claim": id, "asked_at": asked_at, "answer": dict(answer)}}
         key = f"{id}/dated-ruling" if self.adjustment(id).get("signed") else f"{id}/ruling"
-        return self.ask(claim.contract, key, args, metadata=claim.metadata, links=claim.links, statement=reason)
+        metadata = respelled(claim.metadata) if is_in_bounds(claim.metadata) else None
+        return self.ask(claim.contract, key, args, metadata=metadata, links=claim.links, statement=reason)
 
     def appeal(
         self, id: str, key: str, reason: str = "", *, links: Sequence[str] = (), overturns: int | None = None
