@@ -1067,3 +1067,9 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [PRESS24](PRESS24-a-429-inside-a-200-was-an-outage.md): a 429 inside a 200 was taken for an outage
 - [PRISM1](PRISM1-an-old-claim-had-no-retry-or-ruling.md): after the upgrade, an old claim could have no retry and no ruling
 - [PRISM2](PRISM2-a-repeat-after-the-upgrade-was-refused.md): a creation or sweep that was taken got 422 when it was repeated after the upgrade
+- [PRESS11](PRESS11-a-round-figure-replaced-an-exact-one.md): "about 500" replaced a site's exact 472
+- [PRESS13](PRESS13-a-missing-fix-denied-a-direct-hit.md): one missing fix denied a hurricane's direct hit, and a distant fix with no wind voided one (PLUG8)
+- [PRESS14](PRESS14-an-aftershock-denies-a-rolled-off-shock.md): an aftershock denies a main shock that has left the week's feed
+- [PLUG9](PLUG9-a-market-past-its-cover-is-denied.md): a market whose cover has ended gives `denied` for a Yes (open)
+- [PLUG6](PLUG6-a-sweep-misses-sites-in-another-order.md): a sweep leaves out a policy that lists its sites in another order (open)
+- [PLUG5](PLUG5-a-watch-on-a-dead-feed-says-ok.md): a watch whose only feed is gone says that it is ok (open)
