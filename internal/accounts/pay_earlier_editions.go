@@ -98,7 +98,7 @@ type inquiry struct {
 
 // awaitsEarlierEdition reports whether the validators' answer to a claim, which has been paid, leaves open what an earlier edition owes.
 func (b *Books) awaitsEarlierEdition(c *Contract, cl *claim) (awaits bool, _ time.Duration) {
-	if cl.Edition.Moves == 0 || cl.IsAdjusted || !cl.Case.Template().PaysByIncident() || record.IsUnsettled(cl.found.Shown.JSON(), cl.ruling.Note) {
+	if cl.Edition.Moves == 0 || cl.IsAdjusted || record.IsUnsettled(cl.found.Shown.JSON(), cl.ruling.Note) {
 		return false, 0
 	} else if _, named := cutEdition(cl.Args); named != nil && !record.IsRuling(cl.Args) {
 		return false, 0

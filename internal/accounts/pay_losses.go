@@ -22,10 +22,12 @@ func (b *Books) lossOn(c *Contract, ask *Ask, found contract.Ruled) (f ledger.Fi
 	if err != nil {
 		return f, 0, err
 	}
-	// The loss had begun by the time that it was seen reported.
 	began := found.Began
-	began.Last = max(min(began.Last, present.LastBeginningBy(b.seen(ask))), began.First)
+	began.Last = max(min(began.Last, present.LastBeginningBy(b.begunBy(ask))), began.First)
 	f = ledger.Finding{Lo: began.First, Hi: began.Last, Values: map[int]ledger.Value{}, Judges: c.judges(ask)}
+	if began != found.Began { // A day may be announced before its loss begins. A longer span must not hold up the losses of weeks to come.
+		f.Until = min(found.Began.Last, present.LastBeginningBy(contract.DayOverEverywhere(b.seen(ask)).Add(-time.Second)))
+	}
 	for i, ruling := range present.ByVersion(found, began) {
 		if worth, err := present.Worth(ruling, found.Shown); err != nil {
 			failure = cmp.Or(failure, err)
@@ -45,6 +47,16 @@ func (b *Books) lossOn(c *Contract, ask *Ask, found contract.Ruled) (f ledger.Fi
 }
 
 func (b *Books) seen(ask *Ask) time.Time { return time.UnixMilli(cmp.Or(ask.Seen, b.Now.Unix)) }
+
+// begunBy returns the moment by which a loss is taken to have begun, to choose its terms. That is when
+// it was seen reported. An adjuster's answer is judged as of its claim, so there it is when that was made.
+func (b *Books) begunBy(ask *Ask) time.Time {
+	if ask.IsAdjusted {
+		_, unix := ask.judged()
+		return time.UnixMilli(unix)
+	}
+	return b.seen(ask)
+}
 
 // presentCase returns a question's case with the changes that have been made since it was asked, if its incident may have begun after those.
 func (b *Books) presentCase(c *Contract, ask *Ask, found contract.Ruled) (*contract.Case, error) {

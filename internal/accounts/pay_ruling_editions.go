@@ -22,18 +22,27 @@ type ruledLoss struct {
 	answer []byte
 	span   contract.Span // see [Books.SpanOf]
 	dated  contract.Span // by the adjuster, as far as that lies in the span
+	whole  contract.Span // the span, and any part of the loss's date that came after the claim was made
 }
 
 // ruledLossOf leaves a loss undated if its answer cannot be read. [contract.Case.RuleGiven] then says why.
-func ruledLossOf(template *contract.Template, answer []byte, span contract.Span) ruledLoss {
-	loss := ruledLoss{answer: answer, span: span}
+// It refuses a date that is not the settled one, whatever the answer would be awarded: a slip in the year must not deny a claim.
+func (b *Books) ruledLossOf(c *Contract, template *contract.Template, claim *Unresolved, answer []byte) (ruledLoss, *Refusal) {
+	span, settled := b.SpanOf(c, claim), claim.settledDate()
+	loss := ruledLoss{answer: answer, span: span, whole: span}
 	if stated, err := template.ParseGiven(answer); err == nil {
 		loss.dated = template.Span(stated)
 	}
+	if settled != (contract.Span{}) && loss.dated != (contract.Span{}) && !loss.dated.Meets(settled) {
+		return loss, passing(refusalOf(Invalid, "args", contract.Misdated(settled, "give a date in that time").Error()))
+	}
 	if loss.dated.Meets(span) {
+		if untilAsked := template.SpanWithin(span.First, c.beginnings(template)(claim.Unix+1)-1); span == untilAsked {
+			loss.whole.Last = max(span.Last, cmp.Or(settled, loss.dated).Last)
+		}
 		loss.dated = contract.Span{First: max(loss.dated.First, span.First), Last: min(loss.dated.Last, span.Last)}
 	}
-	return loss
+	return loss, nil
 }
 
 func (m *Move) isOffer() bool { return m.Earlier != record.Keep && m.Earlier != record.Replace }
@@ -54,35 +63,52 @@ func (b *Books) editionForRuling(c *Contract, moves int, loss ruledLoss) record.
 	return e
 }
 
-// chooseEdition returns the edition that gives a ruling most, of its own and those before it that offers ended. Of two that are level, it takes the later.
-// It also returns those that may judge the loss and cannot take the adjuster's answer, by the moves before each.
-func (b *Books) chooseEdition(v *requestState, c *Contract, ask *Ask, loss ruledLoss) (best record.Edition, unasked []int) {
-	best = ask.Edition
-	earlier := b.offeredOver(c, best.Moves, cmp.Or(loss.dated.First, loss.span.First)) // An answer with no date speaks for all its claim's time.
+// A choice is the edition that judges a ruling, and what the others leave open.
+type choice struct {
+	edition record.Edition
+	unasked []int // those that may judge the loss and cannot take the adjuster's answer, by the moves before each
+	isOpen  bool  // another edition may owe more than this one surely does
+}
+
+// A valuation is what a ruled loss is worth under one edition.
+type valuation struct {
+	asCase     *contract.Case // nil if that edition would refuse the ruling
+	sure, most int64          // wherever in its span it began, and at best
+}
+
+// chooseEdition picks the edition that surely gives a ruling most, of its own and the earlier ones that may judge its loss. Of two that are level, it takes the later.
+func (b *Books) chooseEdition(v *requestState, c *Contract, ask *Ask, loss ruledLoss) choice {
+	chosen := choice{edition: ask.Edition}
+	earlier := b.sharing(c, ask.Edition.Moves, loss)
 	if len(earlier) == 0 {
-		return best, nil
+		return chosen
 	}
 	l := b.ledgerOf(c)
 	defer func() { v.work += ledgerWork(l) }()
-	own, most := b.tryRuling(v, c, l, *ask, loss)
-	if own == nil { // It is about to be refused.
-		return best, nil
+	own := b.tryRuling(v, c, l, *ask, loss)
+	if own.asCase == nil { // It is about to be refused.
+		return chosen
 	}
-	tried := min(len(earlier), mostEditionsInASpan)
+	tried, sure, most := min(len(earlier), mostEditionsInASpan), own.sure, own.most
 	for _, moves := range earlier[:tried] {
 		under := *ask
 		under.Edition = b.editionForRuling(c, moves, loss)
-		switch asCase, worth := b.tryRuling(v, c, l, under, loss); {
-		case asCase == nil || !own.FindsAs(asCase):
-			unasked = append(unasked, moves)
-		case worth > most:
-			best, most = under.Edition, worth
+		other := b.tryRuling(v, c, l, under, loss)
+		if other.asCase == nil || !own.asCase.FindsAs(other.asCase) {
+			chosen.unasked = append(chosen.unasked, moves)
+			continue
 		}
+		if other.sure > sure {
+			chosen.edition, sure = under.Edition, other.sure
+		}
+		most = max(most, other.most)
 	}
-	return best, append(unasked, earlier[tried:]...)
+	chosen.unasked = append(chosen.unasked, earlier[tried:]...)
+	chosen.isOpen = len(chosen.unasked) > 0 || most > sure
+	return chosen
 }
 
-// leavesAnEditionOpen reports whether a question is a ruling whose claim has been asked under an earlier edition, which may owe more.
+// leavesAnEditionOpen reports whether a question is a ruling on a loss for which another edition may owe more.
 // Its result must then not say that it is all that is owed. The note of a claim may expire in its ruling's appeal window, and then any move counts.
 func (b *Books) leavesAnEditionOpen(c *Contract, ask *Ask) bool {
 	if len(c.Moves) == 0 || !record.IsRuling(ask.Args) || !ask.Case.Template().PaysByIncident() {
@@ -92,10 +118,12 @@ func (b *Books) leavesAnEditionOpen(c *Contract, ask *Ask) bool {
 	return claim == nil || claim.AskedBack
 }
 
-// offeredOver returns the editions before one that share with it a loss which began at some time, the latest first.
-func (b *Books) offeredOver(c *Contract, moves int, began int64) (editions []int) {
+// sharing returns the editions before one that may judge a ruled loss too, the latest first. A kept edition may owe for a later part of its own loss.
+// An answer with no date speaks for all of its claim's time, as far back as the last keep.
+func (b *Books) sharing(c *Contract, moves int, loss ruledLoss) (editions []int) {
+	began := cmp.Or(loss.dated.First, loss.span.First)
 	for before, move := range slices.Backward(c.Moves[:moves]) {
-		if !move.isOffer() {
+		if move.Earlier == record.Replace || move.Earlier == record.Keep && loss.dated == (contract.Span{}) {
 			break
 		}
 		template := b.Template(move.Template)
@@ -106,25 +134,31 @@ func (b *Books) offeredOver(c *Contract, moves int, began int64) (editions []int
 	return editions
 }
 
-// tryRuling returns a ruling's case under its edition, and what its loss is worth there. The case is nil if that edition would refuse the ruling.
-func (b *Books) tryRuling(v *requestState, c *Contract, l *ledger.Ledger, ask Ask, loss ruledLoss) (_ *contract.Case, worth int64) {
+// tryRuling values a ruling under its edition.
+func (b *Books) tryRuling(v *requestState, c *Contract, l *ledger.Ledger, ask Ask, loss ruledLoss) valuation {
 	under := c.Under(ask.Edition)
 	template := b.Template(under.Template).parsed
 	v.work += time.Duration(len(c.History)) * (template.Work.Policy + 2*template.Work.Question)
 	ask.Version, ask.Begun, ask.IsAdjusted = len(c.History), b.begun(v, under, template), true
 	asCase, err := c.Case(template, &ask)
 	if err != nil {
-		return nil, 0
+		return valuation{}
 	}
-	ruled, err := asCase.RuleGiven(loss.answer, loss.span)
+	ruled, err := asCase.RuleGiven(loss.answer, loss.whole)
 	if err != nil {
-		return nil, 0
+		return valuation{}
 	}
 	ask.Case = asCase
 	f, work, _ := b.lossOn(c, &ask, ruled) // Terms that fail count for nothing.
 	v.work += work
+	valued := valuation{asCase: asCase}
 	for _, e := range l.EntriesOf(f) {
-		worth = max(worth, e.Value.Worth)
+		valued.sure = max(valued.sure, e.Value.Worth)
 	}
-	return asCase, worth
+	for version, terms := range l.Terms() {
+		if terms.From <= f.Hi && f.Lo < terms.Until {
+			valued.most = max(valued.most, f.Values[version].Worth)
+		}
+	}
+	return valued
 }

@@ -41,20 +41,24 @@ func (b *Books) considerRuling(v *requestState, c *Contract, value []byte) (Acti
 	}
 	ask.Edition = c.Edition(claim.Moves)
 	if c.Withdrawn(ask.Edition) {
-		ask.Edition = c.Newest()
+		ask.Edition = c.EditionAt(claim.Unix)
 	}
 	if why := b.WhyUnheard(ask); why != "" {
 		return nil, passing(refusalOf(Conflict, "contract", why))
 	}
-	loss := ruledLossOf(b.Template(c.Under(ask.Edition).Template).parsed, given.Answer, b.SpanOf(c, claim))
+	loss, refusal := b.ruledLossOf(c, b.Template(c.Under(ask.Edition).Template).parsed, claim, given.Answer)
+	if refusal != nil {
+		return nil, refusal
+	}
 	ask.Edition = b.editionForRuling(c, ask.Edition.Moves, loss)
-	var unasked []int
+	var chosen choice
 	if !v.probing { // The choice is costly, and reads the books. It is made only for a ruling that its own edition takes, which a probe can tell.
-		ask.Edition, unasked = b.chooseEdition(v, c, ask, loss)
+		chosen = b.chooseEdition(v, c, ask, loss)
+		ask.Edition = chosen.edition
 	}
 	open, refusal := b.considerOpeningUnder(v, c.Under(ask.Edition), ask, func() *Refusal {
 		v.work += time.Duration(2*len(c.History)) * ask.Template.Work.Question
-		ruled, err := ask.Case.RuleGiven(loss.answer, loss.span)
+		ruled, err := ask.Case.RuleGiven(loss.answer, loss.whole)
 		if _, unheard := ask.Case.Subject(); err == nil { // No appeal could be heard without one.
 			err = unheard
 		}
@@ -77,11 +81,11 @@ func (b *Books) considerRuling(v *requestState, c *Contract, value []byte) (Acti
 		return nil, refusal
 	}
 	return func() {
-		claim.Ruling, claim.AskedBack = ask.ID, len(unasked) > 0
+		claim.Ruling, claim.AskedBack = ask.ID, chosen.isOpen
 		b.keepUnresolved(c.ID, id, claim)
 		b.recent.add(c, v.contractBytes)
 		open()
-		b.askBackSoon(ask, unasked)
+		b.askBackSoon(ask, chosen.unasked)
 	}, nil
 }
 

@@ -194,10 +194,7 @@ func (b *Books) settle(ask *Ask, found contract.Ruled) (Settlement, error) {
 		b.store(c)
 	}
 	if cl.basis.Note == "" { // Only now, since a denial with a note would leave the policy's state as it was.
-		awaits, work := b.awaitsEarlierEdition(b.Peek(ask.Contract), cl)
-		if settled.Work += work; awaits {
-			settled.Note, settled.Basis.Note, settled.AwaitsEdition = payout.InDoubt, payout.InDoubt, true
-		}
+		b.noteWhatIsOpen(cl, &settled)
 	}
 	if (cl.isNews || cl.ledger != nil) && !b.fulfil(ask, found.Began, cl.ruling.Award) && cl.isNews {
 		b.reconsider(b.Peek(ask.Contract))
@@ -269,7 +266,7 @@ func (b *Books) spansTerms(c *Contract, cl *claim) bool {
 	if err != nil {
 		return true
 	}
-	parts := present.Throughout(cl.found, b.seen(&cl.Ask))
+	parts := present.Throughout(cl.found, b.begunBy(&cl.Ask))
 	paid := func(r contract.Ruling) int64 {
 		basis := c.basisOf(r.Terms)
 		basis.Had, cl.work = c.Had, cl.work+present.Template().Work.Settle

@@ -1,6 +1,7 @@
 package accounts
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tallyhall/tallyhall/internal/contract"
@@ -24,8 +25,11 @@ type Unresolved struct {
 	Signed contract.Span     // the same, if both sides have
 	Ruling record.QuestionID // zero until it has had one, and again once a date has been signed
 
-	AskedBack bool // its latest ruling could not speak for some earlier edition, so the network has asked the claim there
+	AskedBack bool // its latest ruling could not speak for some other edition, which may owe more
 }
+
+// settledDate returns the date that no ruling on the claim can move, or zero.
+func (u *Unresolved) settledDate() contract.Span { return cmp.Or(u.Signed, u.Found) }
 
 func unresolvedName(policy string, id record.QuestionID) string { return policy + "\x00" + id.String() }
 

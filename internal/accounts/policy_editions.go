@@ -90,6 +90,15 @@ func (c *Contract) editionOf(ask *Ask) record.Edition {
 // Newest returns the edition that judges an incident which begins now.
 func (c *Contract) Newest() record.Edition { return c.Edition(len(c.Moves)) }
 
+// EditionAt returns the newest edition that reaches back to a moment, in Unix milliseconds. That is never one which has been withdrawn.
+func (c *Contract) EditionAt(unix int64) record.Edition {
+	e := c.Newest()
+	for e.From != 0 && e.From > unix {
+		e = c.Edition(e.Moves - 1)
+	}
+	return e
+}
+
 // Withdrawn reports whether an edition takes no more questions.
 func (c *Contract) Withdrawn(e record.Edition) bool {
 	return slices.ContainsFunc(c.Moves[e.Moves:], func(m Move) bool { return m.Earlier == record.Replace })

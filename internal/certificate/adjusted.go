@@ -11,8 +11,8 @@ import (
 // An adjuster's ruling is a question whose first round has no seats: its answer is the one that was signed.
 // An appeal against it is counted as a first hearing is, with no answer to bear out, and always needs a sure count.
 //
-// Invariant: the ruling stands until such a count finds a report that says more than it does, or says otherwise. Silence, a
-// conflict, a vague report, a split and an outage all leave it, since those are what it was called in for. It is never taken for a sure report.
+// Invariant: the ruling stands until such a count finds a report on its loss that says more than it does, or says otherwise. Silence, news of
+// another loss, a conflict, a vague report, a split and an outage all leave it, since those are what it was called in for. It is never taken for a sure report.
 
 // RefutedRuling is the reason that goes with [Refuted] on a ruling.
 const RefutedRuling = "an appeal has refuted the loss that the adjuster ruled on"
@@ -34,12 +34,21 @@ func AdjustedRound(given contract.Ruled, at Moment, epoch uint64) Round {
 
 // LeaveRuling has an appeal's round uphold an adjuster's answer, unless what it found replaces that.
 // failure is the contract's on what it found. It returns that, unless a ruling stands, which no failure voids.
-func (q *Question) LeaveRuling(r *Round, failure error) error {
+func (q *Question) LeaveRuling(c *contract.Case, r *Round, failure error) error {
 	if !q.IsAdjusted() || r.Count.Verdict == Repeated {
 		return failure
 	}
-	r.Count.Upholds = r.Count.Verdict != Passed || failure != nil || r.leavesRoomFor(q.Outcome())
+	r.Count.Upholds = r.Count.Verdict != Passed || failure != nil || q.findsAnotherLoss(c, r) || r.leavesRoomFor(q.Outcome())
 	return nil
+}
+
+// findsAnotherLoss reports whether a round's report is not about the loss that a ruling pays for, whatever it awards.
+func (q *Question) findsAnotherLoss(c *contract.Case, r *Round) bool {
+	const lastRulesWithout = 5 // Their results let such a report replace a ruling.
+	if q.Rules != 0 && q.Rules <= lastRulesWithout {
+		return false
+	}
+	return q.Outcome().ownAward() > 0 && c.IsAnotherLoss(r.Began, q.Outcome().Began)
 }
 
 // leavesRoomFor reports whether what a round found allows a ruling's award, and dates its loss no better.

@@ -29,7 +29,7 @@ func (c *Case) RuleGiven(doc []byte, span Span) (Ruled, error) {
 	} else if !given.Pays() || !t.Dated() {
 		return given, nil
 	} else if !given.Began.Meets(span) {
-		return Ruled{}, &Error{Field: "answer", Problem: "dates the loss outside the time that the claim could be about, which is " + span.InWords(), Fix: signADate}
+		return Ruled{}, Misdated(span, signADate)
 	}
 	given, err = c.ruleOnAll(t.WithSpan(stated, span))
 	if err == nil && (given.Began != span || !given.Pays()) {
@@ -39,6 +39,21 @@ func (c *Case) RuleGiven(doc []byte, span Span) (Ruled, error) {
 }
 
 const signADate = "have both sides sign the date of the loss"
+
+// Misdated refuses an adjuster's answer whose date does not meet a span.
+func Misdated(span Span, fix string) *Error {
+	return &Error{Field: "answer", Problem: "dates the loss outside the time that the claim could be about, which is " + span.InWords(), Fix: fix}
+}
+
+// IsAnotherLoss reports whether a report is surely of another incident than the one that a ruling has paid for. A ruled span
+// that reaches back to the start of cover is no date that anyone has found, so a report from before the cover may be of that loss.
+func (c *Case) IsAnotherLoss(report, ruled Span) bool {
+	if !c.template.AreTwoLosses(report, ruled) {
+		return false
+	}
+	_, wasCovered := c.cover.at(c.onClock(ruled.First).Add(-time.Second))
+	return wasCovered || report.First > ruled.Last
+}
 
 // InWords gives both ends of a span, for a message.
 func (s Span) InWords() string {

@@ -22,6 +22,11 @@ func (t *Terms) DayOverAt(moment time.Time) time.Time {
 	if t.template.beginningKind() != timeKind || !readByModel {
 		return moment
 	}
+	return DayOverEverywhere(moment)
+}
+
+// DayOverEverywhere returns when every day that has begun somewhere by a moment is over in all zones.
+func DayOverEverywhere(moment time.Time) time.Time {
 	return dateOf(moment.UTC().Add(furthestEast)).Add(day - furthestWest)
 }
 

@@ -45,6 +45,11 @@ func (t *Template) SpansMayJoin(a, b Span) bool {
 	return b != Span{} && a.Meets(Span{First: b.First - within, Last: b.Last + within})
 }
 
+// AreTwoLosses reports whether two findings surely began more than the hours clause apart. One with no date may be of any loss.
+func (t *Template) AreTwoLosses(a, b Span) bool {
+	return a != Span{} && b != Span{} && !t.SpansMayJoin(a, b)
+}
+
 func (s Span) bounds() ruling.Bounds {
 	return ruling.Bounds{Least: float64(s.First), Most: float64(s.Last)}
 }

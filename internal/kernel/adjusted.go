@@ -48,14 +48,18 @@ func (k *View) isRefutedRuling(q *Question, asked *contract.Case) bool {
 	})
 }
 
-// claimedBeginning returns when the standing answer says that its incident began. A ruling's span may be
-// its whole cover, and its fall shows nothing about the other losses in that. So there it is the adjuster's own date.
-func (q *Question) claimedBeginning() contract.Span {
+// fallenBeginning returns the beginning of the loss that a report refutes, by replacing the standing answer. A ruling's span may be its whole
+// cover, and its fall shows nothing about the other losses in that. So there it is the adjuster's own date, unless the report is far from that.
+func (q *Question) fallenBeginning(report contract.Span) contract.Span {
 	r := &q.state.Record
 	if !r.IsAdjusted() {
 		return r.Outcome().Began
 	}
 	_, signed := record.CutAdjustment(r.Submission.Args)
-	stated, _ := q.asked.Template().ParseGiven(signed.Answer) // It was taken.
-	return q.asked.Template().Span(stated)
+	t := q.asked.Template()
+	stated, _ := t.ParseGiven(signed.Answer) // It was taken.
+	if t.AreTwoLosses(report, t.Span(stated)) {
+		return report
+	}
+	return t.Span(stated)
 }

@@ -16,8 +16,8 @@ func (l *Ledger) mostIfExact(f Finding) (most int64) {
 			possible[v] = true
 		}
 	}
-	isSurelyNear := func(x Entry) bool { return max(f.Hi-x.Lo, x.Hi-f.Lo) <= l.hours }
-	for _, x := range l.Near(f.Lo, f.Hi) {
+	isSurelyNear := func(x Entry) bool { return max(f.end()-x.Lo, x.Hi-f.Lo) <= l.hours }
+	for _, x := range l.Near(f.Lo, f.end()) {
 		if x.Joined {
 			continue
 		}
@@ -30,7 +30,7 @@ func (l *Ledger) mostIfExact(f Finding) (most int64) {
 		return 0
 	}
 	var counted int64 // what the entries add that it could never be paid beside
-	for _, s := range l.stormsNear(f.Lo, f.Hi) {
+	for _, s := range l.stormsNear(f.Lo, f.end()) {
 		counted = plus(counted, s.Hull.Value.Worth-l.mostApart(slices.DeleteFunc(slices.Clone(s.Entries), isSurelyNear)).Worth)
 	}
 	for _, v := range slices.Sorted(maps.Keys(possible)) {

@@ -7,6 +7,10 @@ type Finding struct {
 	Lo, Hi int64
 	Values map[int]Value // by each version that awards it anything
 
+	// Until is where the stated span ends, if that is after Hi, as a day that is still running does. The loss is valued up to Hi.
+	// But it takes up the time to Until, or a later report of its hour could pass for another loss.
+	Until int64
+
 	// Judges reports whether the edition that was asked takes an incident that began between two times. Nil means that it takes all.
 	Judges func(lo, hi int64) bool
 
@@ -15,6 +19,9 @@ type Finding struct {
 }
 
 func (f Finding) judges(lo, hi int64) bool { return f.Judges == nil || f.Judges(lo, hi) }
+
+// end returns the last moment that a finding takes up.
+func (f Finding) end() int64 { return max(f.Hi, f.Until) }
 
 // EntriesOf returns the ways to count a finding: by itself, and as a later part of a loss that was entered under other terms.
 func (l *Ledger) EntriesOf(f Finding) (entries []Entry) {
@@ -30,13 +37,13 @@ func (l *Ledger) EntriesOf(f Finding) (entries []Entry) {
 		}
 	}
 	if first, last, isWhole := l.versionsDuring(f.Lo, f.Hi); isWhole && f.judges(f.Lo, f.Hi) {
-		add(Entry{Lo: f.Lo, Hi: f.Hi, First: first, Last: last}, f.Values)
+		add(Entry{Lo: f.Lo, Hi: f.end(), First: first, Last: last}, f.Values)
 	} else if isWhole && f.Throughout != nil {
-		add(Entry{Lo: f.Lo, Hi: f.Hi, First: first, Last: last}, f.Throughout)
+		add(Entry{Lo: f.Lo, Hi: f.end(), First: first, Last: last}, f.Throughout)
 	}
 	for _, x := range slices.Backward(l.Near(f.Lo, f.Hi)) {
 		if l.lends(x, f) {
-			add(Entry{Lo: min(x.Lo, f.Lo), Hi: max(x.Hi, f.Hi), First: x.First, Last: x.Last, Joined: true}, f.Values)
+			add(Entry{Lo: min(x.Lo, f.Lo), Hi: max(x.Hi, f.end()), First: x.First, Last: x.Last, Joined: true}, f.Values)
 		}
 	}
 	return entries
