@@ -266,7 +266,7 @@ func (c *Contract) revision(template *contract.Template, kind record.Kind, chang
 		r.Until = r.From
 	}
 	backward := r.From < now
-	asked := Span{days.onADay(r.From), days.onADay(r.Until)}
+	asked := Span{r.From, r.Until} // So cover that goes by days can still be extended on its last day, from its old end.
 	days.putOff(&r, end)
 	// The notice may put off both ends of an amendment to one moment. It then still ends the cover, but has no time for new terms.
 	onlyEnds := change.Params == nil && asked.From < asked.Until

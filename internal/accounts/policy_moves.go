@@ -38,6 +38,9 @@ func (c *Contract) claimants() (names []string) {
 	return slices.DeleteFunc(append(names, c.Askers...), func(name string) bool { return name == c.Owner })
 }
 
+// Sides returns all who may claim on a policy: its claimants and its owner.
+func (c *Contract) Sides() []string { return append(c.claimants(), c.Owner) }
+
 // A moving is one move of one policy, while it is being considered.
 type moving struct {
 	record.MoveBody

@@ -127,18 +127,26 @@ func (ch *change) bringTo(row *record.Policy, c *Contract, template *Template, n
 	wanted := &ch.revision
 	wanted.Params, refused = differing(c.Params(last), row.Params)
 	began, begins := c.History[c.periodOf(last)].From, days.onADay(from.UnixMilli())
+	if cover.Starts != "" && days.zone == nil {
+		begins = c.afterLastDay(begins)
+	}
 	switch {
 	case refused != nil:
 		return refused
 	case from.IsZero() || begins == began:
 		ch.kind = record.Amend
+		if !from.IsZero() && began > now { // The row names a period that is only booked.
+			wanted.From = time.UnixMilli(began).UTC()
+		}
+		start := Revision{From: unixOr(wanted.From, now)}
+		days.putOff(&start, c.End())
+		if c.differsBeforeLast(start.From, row.Params) { // The amendment is then refused, unless the policy has its values in another spelling.
+			wanted.Params = row.Params
+		}
 		if !until.IsZero() && days.onADay(until.UnixMilli()) != c.End() {
 			wanted.Until = until
 		} else if wanted.Params == nil {
 			return nil
-		}
-		if !from.IsZero() && began > now { // The row names a period that is only booked.
-			wanted.From = time.UnixMilli(began).UTC()
 		}
 	case begins < c.End():
 		return refusal(Conflict, "from", "its latest period began at %s; give that start to amend it, or a start after its end to renew it", timeText(began))
@@ -153,6 +161,29 @@ func (ch *change) bringTo(row *record.Policy, c *Contract, template *Template, n
 	}
 	ch.body = body
 	return nil
+}
+
+// afterLastDay takes the start of a day in UTC. If that is the last day of a period, which a row's renewal starts on,
+// it returns when that period ends. Many books give an anniversary both as one period's end and as the next one's start.
+func (c *Contract) afterLastDay(unix int64) int64 {
+	next, period := unix+(24*time.Hour).Milliseconds(), c.periodOf(len(c.History)-1)
+	if began := c.History[period].From; unix != began && (next == c.End() || next == began && period > 0) {
+		return next
+	}
+	return unix
+}
+
+// differsBeforeLast reports whether any terms but the last to be booked govern some time from a moment on, and differ from some params.
+func (c *Contract) differsBeforeLast(unix int64, params []byte) bool {
+	for i, span := range c.Spans(len(c.History))[:len(c.History)-1] {
+		if span.Until <= max(unix, c.History[i].From) {
+			continue
+		}
+		if changed, _ := differing(c.Params(i), params); changed != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // differing returns those of some params that a policy lacks or has otherwise, or nil if there are none.

@@ -43,21 +43,21 @@ func awaitsRuling(claim *accounts.Unresolved) bool {
 	return claim != nil && claim.Ruling == record.QuestionID{}
 }
 
-// isToRule reports whether an ended claim awaits the ruling of an adjuster that its policy has.
-func (r *reader) isToRule(q *client.Question) (awaits bool) {
-	if q.Outcome == client.OutcomeUnresolved {
-		r.server.backend.Read(func(h *hall.Hall) {
-			awaits = awaitsRuling(unresolved(h, q)) && h.Books().Peek(q.Contract).Adjuster != ""
-		})
+// rulingOn reports whether an unresolved claim awaits a ruling, and returns the one that it has had, or nil.
+func (r *reader) rulingOn(q *client.Question) (awaits bool, _ *client.Question, _ error) {
+	var claim *accounts.Unresolved
+	r.server.backend.Read(func(h *hall.Hall) { claim = unresolved(h, q) })
+	if claim == nil || awaitsRuling(claim) {
+		return claim != nil, nil, nil
 	}
-	return awaits
+	ruling, err := r.server.look(claim.Ruling, false)
+	if err != nil {
+		return false, nil, err
+	}
+	return false, &ruling.question, nil
 }
 
-// hasRuling reports whether an adjuster has taken an unresolved claim up. A ruling that has itself ended unresolved does not count.
-func (r *reader) hasRuling(q *client.Question) (has bool) {
-	r.server.backend.Read(func(h *hall.Hall) {
-		claim := unresolved(h, q)
-		has = claim != nil && !awaitsRuling(claim) && h.Books().Unresolved(q.Contract, claim.Ruling) == nil
-	})
-	return has
+// resolves reports whether a ruling has resolved its claim, or may yet. One that has ended unresolved, for any cause, has not.
+func resolves(ruling *client.Question) bool {
+	return ruling != nil && (!ruling.Status.Ended() || ruling.Outcome != client.OutcomeUnresolved)
 }

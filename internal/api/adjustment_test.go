@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/certificate"
-	"github.com/tallyhall/tallyhall/internal/known"
 )
 
 // facts are those of a closure that pays, and that began long before the one which the sites report.
@@ -118,7 +117,6 @@ func TestOneAnswerRulesOnEveryClaimThatAskedTheSame(t *testing.T) {
 }
 
 func TestOneAnswerClearsAClaimAndItsRetryFromTheAdjustersList(t *testing.T) {
-	known.Bug(t, "RULED3", "the adjuster's list still has")
 	r := onALedger(t)
 	surveyor := r.enrol("surveyor")
 	for _, side := range []string{token, r.broker} {

@@ -268,9 +268,15 @@ func (l *listing) addEnded(found []*listed, after place, n int) (_ []*listed, ho
 }
 
 func (l *listing) picksEnded(q *client.Question) (bool, error) {
-	if !l.passes(q) || !l.who.sees(q) || l.ToRule && !l.who.isToRule(q) {
+	if !l.passes(q) || !l.who.sees(q) {
 		return false, nil
-	} else if l.ToRetry {
+	}
+	if l.ToRule {
+		if awaits, err := l.who.isToRule(q); !awaits || err != nil {
+			return false, err
+		}
+	}
+	if l.ToRetry {
 		return l.who.isToRetry(q)
 	}
 	return true, nil

@@ -13,6 +13,7 @@ import (
 	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/contract"
 	"github.com/tallyhall/tallyhall/internal/hall"
+	"github.com/tallyhall/tallyhall/internal/record"
 )
 
 // A retry is an ordinary claim, and the hall does not know it for anything else. On a policy that pays by the incident, that is all that
@@ -42,10 +43,17 @@ func (s *server) planRetry(ctx context.Context, in *QuestionPath) (plan *client.
 	}
 	err = who.readContract(ctx, q.Contract, func(h *hall.Hall, c *accounts.Contract) {
 		books := h.Books()
-		template, covers := books.Template(q.Template).Parsed(), c.Covers(books.Template(c.Template), len(c.History))
-		if refusal = mayRetry(q, who.app, template, covers, books.Now.Unix); refusal == nil {
-			plan = &client.RetryPlan{Questions: retryRows(q, c, template.PaysByIncident())}
+		template := books.Template(q.Template).Parsed()
+		sequel, edition := retryEditions(q, c, template.PaysByIncident())
+		under := c.Under(c.Edition(edition - 1))
+		if refusal = mayRetry(q, who.app, template, under.Covers(books.Template(under.Template), len(c.History)), books.Now.Unix); refusal != nil {
+			return
 		}
+		plan = new(client.RetryPlan)
+		if sequel > 0 { // The retry takes its claim off the list, so it goes last.
+			plan.Questions = append(plan.Questions, retryRow(q, c, sequelKey(q.ID, sequel), sequel))
+		}
+		plan.Questions = append(plan.Questions, retryRow(q, c, client.RetryKey(q.ID), edition))
 	})
 	return plan, cmp.Or(err, refusal)
 }
@@ -66,39 +74,58 @@ func mayRetry(q *client.Question, app string, t *contract.Template, covers []acc
 	return nil
 }
 
-// retryRows puts a claim to the newest edition that can judge it. If the policy has moved since, and has a ledger to pay only the
-// difference, the claim goes to its own edition too. The network would look back for it only if a claimant asked soon after the move.
-func retryRows(q *client.Question, c *accounts.Contract, hasLedger bool) []client.Row {
-	args, asked := map[string]json.RawMessage{}, q.AskedAt.UnixMilli()
-	_ = json.Unmarshal(q.Args, &args) // They were taken.
-	own, newest := 1, 1
-	for moves := range len(c.Moves) + 1 {
-		if moves > 0 && c.Moves[moves-1].At <= asked {
-			own = moves + 1
-		}
-		if e := c.Edition(moves); !c.Withdrawn(e) && e.From <= asked {
-			newest = moves + 1
-		}
+// retryEditions returns the edition that a retry is put to, from 1, and that of a second question or 0.
+//
+// With a ledger, which pays only the difference, the retry is a claim on the whole policy. Its claim's own edition is asked
+// too, since the network would look back for that only in some cases. With none, it goes to the one edition that can pay.
+func retryEditions(q *client.Question, c *accounts.Contract, hasLedger bool) (sequel, retry int) {
+	own, newest := editionAsked(q, c), len(c.Moves)+1
+	_, named := record.CutArg(q.Args, accounts.EditionArg)
+	isOlder := own < newest && !c.Withdrawn(c.Edition(own-1))
+	switch {
+	case isOlder && named != nil && (!hasLedger || wasKept(c, own)):
+		return 0, own
+	case !hasLedger:
+		return 0, c.EditionAt(q.AskedAt.UnixMilli()).Moves + 1
+	case isOlder:
+		return own, newest
 	}
-	_ = json.Unmarshal(args[accounts.EditionArg], &own) // It stays as it is, if the claim named none.
-	under := func(key string, edition int) client.Row {
-		row := client.Row{Contract: q.Contract, Key: key, Args: q.Args, Metadata: q.Metadata, Links: q.Links}
-		if len(c.Moves) == 0 {
-			return row
-		}
-		delete(args, accounts.EditionArg)
-		if edition <= len(c.Moves) { // The network looks back only from a question that names none.
-			args[accounts.EditionArg] = fmt.Append(nil, edition)
-		}
-		row.Args, _ = json.Marshal(args) // They have just been decoded.
+	return 0, newest
+}
+
+// editionAsked returns the edition that a question was asked under, from 1.
+func editionAsked(q *client.Question, c *accounts.Contract) int {
+	edition := 1
+	for edition <= len(c.Moves) && c.Moves[edition-1].At <= q.AskedAt.UnixMilli() {
+		edition++
+	}
+	_, named := record.CutArg(q.Args, accounts.EditionArg)
+	_ = json.Unmarshal(named, &edition) // It stays as it is, if the question named none.
+	return edition
+}
+
+// wasKept reports whether a move with keep has ended an edition, from 1.
+func wasKept(c *accounts.Contract, edition int) bool {
+	return edition <= len(c.Moves) && c.Moves[edition-1].Earlier == record.Keep
+}
+
+// sequelKey is that of the question by which a claim's retry is put to an earlier edition too.
+func sequelKey(claim string, edition int) string {
+	return fmt.Sprintf("%s/edition-%d", client.RetryKey(claim), edition)
+}
+
+// retryRow names its edition only if that is not the newest. The network looks back only from a question that names none.
+func retryRow(q *client.Question, c *accounts.Contract, key string, edition int) client.Row {
+	row := client.Row{Contract: q.Contract, Key: key, Args: q.Args, Metadata: q.Metadata, Links: q.Links}
+	if len(c.Moves) == 0 {
 		return row
 	}
-	key, isOlder := client.RetryKey(q.ID), own < newest && !c.Withdrawn(c.Edition(own-1))
-	switch {
-	case isOlder && hasLedger: // The retry takes its claim off the list, so it goes last.
-		return []client.Row{under(fmt.Sprintf("%s/edition-%d", key, own), own), under(key, newest)}
-	case isOlder && args[accounts.EditionArg] != nil: // Only one edition can pay, and the claim chose it.
-		return []client.Row{under(key, own)}
+	args := map[string]json.RawMessage{}
+	_ = json.Unmarshal(q.Args, &args) // They were taken.
+	delete(args, accounts.EditionArg)
+	if edition <= len(c.Moves) {
+		args[accounts.EditionArg] = fmt.Append(nil, edition)
 	}
-	return []client.Row{under(key, newest)}
+	row.Args, _ = json.Marshal(args) // They have just been decoded.
+	return row
 }

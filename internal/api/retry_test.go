@@ -126,17 +126,13 @@ func TestARetryThatIsUnresolvedTakesItsClaimsPlace(t *testing.T) {
 func TestARetryAfterAMoveIsHeardUnderEveryEditionThatCouldPay(t *testing.T) {
 	for earlier, want := range map[string][]string{
 		"offer":   {`{}`, `{"@edition":1}`},
-		"keep":    {`{"@edition":1}`},
+		"keep":    {`{}`, `{"@edition":1}`},
 		"replace": {`{}`},
 	} {
 		t.Run(earlier, func(t *testing.T) {
 			r := onALedger(t)
 			r.unresolved(r.broker, "claim")
-			move := client.Move{Params: []byte(`{"sites":["http://c.example","http://d.example"]}`), Earlier: earlier, Propose: true}
-			check(t, r.client().Move(t.Context(), "port", "move", move))
-			if policy, _ := r.client().Contract(t.Context(), "port"); policy.Proposed != nil {
-				check(t, r.clientWith(r.broker).Move(t.Context(), "port", "consent", move))
-			}
+			r.move("move", otherSites(earlier))
 			if total, asked := r.paid(r.retry(token)); total != 100 || !slices.Equal(asked, want) {
 				t.Errorf("it asked %v, and was paid %d; want %v and 100", asked, total, want)
 			}

@@ -19,7 +19,7 @@ import (
 type cellReader struct {
 	dates   notation.Order
 	decimal notation.Decimal
-	isZoned bool // policies have a zone, so a date that ends a cover is its last day
+	isZoned bool // policies have a zone, in which their dates are days
 }
 
 func newCellReader(template *contract.Template, format Format) (r cellReader, err error) {
@@ -200,6 +200,8 @@ func (r cellReader) moment(cell string) (string, error) {
 	return t.UTC().Format(time.RFC3339), err
 }
 
+const lastYear = 9999
+
 // An edge is where cover starts or ends, in one of the two forms of a [client.Cover].
 type edge struct {
 	moment time.Time
@@ -210,7 +212,6 @@ func (r cellReader) start(cell string) (edge, error) {
 	if _, _, isEdge := contract.ParseEdge(cell); isEdge && cell[0] == '+' {
 		return edge{words: cell}, nil
 	}
-	const lastYear = 9999
 	t, isFixed, err := r.time(cell)
 	switch {
 	case err != nil:
@@ -225,10 +226,16 @@ func (r cellReader) start(cell string) (edge, error) {
 	return edge{words: t.Format(time.DateOnly)}, nil
 }
 
+// end takes a date as the last day of cover. A policy with no zone ends at the midnight that its date names, so it is given the next.
 func (r cellReader) end(cell string) (edge, error) {
 	e, err := r.start(cell)
-	if r.isZoned && e.words != "" && strings.Contains(cell, ":") {
+	last, notADate := time.Parse(time.DateOnly, e.words)
+	switch next := last.AddDate(0, 0, 1); {
+	case notADate != nil:
+	case strings.Contains(cell, ":"):
 		err = errors.New("is ambiguous: that day may be covered or not; give the last day of cover, with no time")
+	case !r.isZoned && next.Year() <= lastYear:
+		e.words = next.Format(time.DateOnly)
 	}
 	return e, err
 }

@@ -76,7 +76,7 @@ func (s session) reportRulings(done, refused []ruled, dryRun bool) error {
 	return exitError{exitRefused, fmt.Errorf("%d of %d were refused", len(refused), len(done)+len(refused))}
 }
 
-// alike returns a claim, and then the others that await a ruling and that its facts would answer too.
+// alike returns a claim, and then those on other policies that await a ruling and that its facts would answer too.
 func (s session) alike(ctx context.Context, id string) ([]*client.Question, error) {
 	policies := &subjects{client: s.Client}
 	first, subject, err := policies.subjectOf(ctx, id)
@@ -95,7 +95,7 @@ func (s session) alike(ctx context.Context, id string) ([]*client.Question, erro
 	others := make([]*client.Question, len(ids))
 	err = s.eachTogether(ctx, len(ids), func(ctx context.Context, i int) error { // A list is one node's word, and a liar must not choose what is signed.
 		q, own, err := policies.subjectOf(ctx, ids[i])
-		if err == nil && own == subject && q.RulingOf() == "" && q.AskedAt.Sub(first.AskedAt).Abs() <= alikeWithin {
+		if err == nil && own == subject && q.Contract != first.Contract && q.RulingOf() == "" && q.AskedAt.Sub(first.AskedAt).Abs() <= alikeWithin {
 			others[i] = q
 		}
 		return err
