@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -10,9 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyhall/tallyhall/internal/accounts"
 	"github.com/tallyhall/tallyhall/internal/api"
 	"github.com/tallyhall/tallyhall/internal/certificate"
 	"github.com/tallyhall/tallyhall/internal/lab/virtual"
+	"github.com/tallyhall/tallyhall/internal/record"
+	"github.com/tallyhall/tallyhall/internal/seal"
 )
 
 // A halted node notes how long it was given to hear from its log, and does not.
@@ -71,6 +75,38 @@ func testNothingIsToldOfTheLogsNewestBlock(t *testing.T) {
 			t.Errorf("%s: got %d", target, reply.Code)
 		}
 	}
+}
+
+// A goesOn is a [lastBlock] whose log has so many blocks after the one that takes a request.
+type goesOn struct {
+	lastBlock
+	blocks int
+}
+
+func (g *goesOn) Submit(ctx context.Context, r *record.Request) (seal.Proof, *accounts.Refusal, error) {
+	proof, refusal, err := g.node.Submit(ctx, r)
+	for range g.blocks {
+		g.set(0, func(n *node) { n.append() })
+	}
+	return proof, refusal, err
+}
+
+// The block after a question's own gives it its date. If a recovery gave that block up, the question would get a later one.
+func TestAQuestionIsAcknowledgedOnlyOnceItsDateLasts(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		n := newNetwork(t)
+		n.undated = true
+		for blocks, want := range map[int]int{1: http.StatusServiceUnavailable, 2: http.StatusAccepted} {
+			reply, request := httptest.NewRecorder(), httptest.NewRequest("POST", "/v1/contracts/kessa/questions", strings.NewReader(`{"args":{}}`))
+			request.Header.Set("Authorization", "Bearer "+token)
+			request.Header.Set("Content-Type", "application/json")
+			request.Header.Set("Idempotency-Key", fmt.Sprint("after-", blocks))
+			api.New(n.config, &goesOn{lastBlock{node: n.nodes[0]}, blocks}).ServeHTTP(reply, request)
+			if reply.Code != want {
+				t.Errorf("with %d blocks after its own, got %d: %s", blocks, reply.Code, reply.Body)
+			}
+		}
+	})
 }
 
 // The seal is its proof, so the reply needs nothing more of the log.

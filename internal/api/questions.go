@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyhall/tallyhall/client"
 	"github.com/tallyhall/tallyhall/internal/accounts"
+	"github.com/tallyhall/tallyhall/internal/hall"
 	"github.com/tallyhall/tallyhall/internal/record"
 )
 
@@ -209,10 +210,23 @@ func (s *server) deliverOnce(ctx context.Context, l submission) (*client.Questio
 	}
 	seen, err := s.find(ctx, readOptions{id: l.question, fresh: true})
 	seen.question.Receipt = receipt
+	if s.hasLatestDate(l.question, receipt) {
+		showsUnsealed(ctx)
+	}
 	if err == nil && record.HolderKey(l.App) != nil {
 		err = s.stillHolds(ctx, l, isRepeat)
 	}
 	return &seen.question, err
+}
+
+// hasLatestDate reports whether a question took its date from the newest block, which came after its receipt's. A recovery
+// could give that block up, and date the question after its cover has ended. Any earlier block is on over two thirds of the disks.
+func (s *server) hasLatestDate(id record.QuestionID, receipt *client.Receipt) (has bool) {
+	s.backend.Read(func(h *hall.Hall) {
+		q := h.Record(id)
+		has = q != nil && q.Asked.Height > receipt.Proof.Height && q.Asked.Height == h.Now().Height
+	})
+	return has
 }
 
 // stillHolds keeps a holder's old key from reading a question by repeating a request.
