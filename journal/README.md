@@ -255,3 +255,4 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [transcripts](transcripts.md) | The log has 16 bytes for the pages behind a payout, and four validators keep the rest. A model's name is sealed once, and not with each vote. |
 | [restored halls](restored-halls.md) | Each cache has an owner, and a second hall that remembers nothing follows the first in stories, random lives and the swarm. |
 | [retries](retries.md) | A retry is an ordinary claim under a key that names the old one. The ledger pays it once, and the hall keeps nothing for it. |
+| [two ends of a span](two-ends-of-a-span.md) | A loss that is dated by a running day is valued up to its report, and takes up the whole day. So a later report of its hour is not paid again. |

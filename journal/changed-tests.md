@@ -98,3 +98,9 @@ Nobody else has checked these yet.
 - `TestEveryRouteServesItsOwnCallersAndNoOthers` let a key with only `manage` choose keepers. It now expects that to take `read` too ([WIRE13](bugs/WIRE13-a-blind-key-adds-a-reader.md)).
 - The API tests' stand-in for a node woke every stream whenever it was asked whether it was level, though it had no new block. A stranger's stream now asks that too, and so spun in virtual time. The stand-in now wakes none then.
 - `TestNothingGoesUnread` read `slots` into a field named `Slots`. The field now has that tag.
+
+## Retries after a keep
+
+Nobody else has checked this yet.
+
+- `TestARetryAfterAMoveIsHeardUnderEveryEditionThatCouldPay` expected the only retry after a `keep` to name the old edition, which was [DUES2](bugs/DUES2-a-retry-after-a-keep-was-denied.md). It now expects a retry that names none, and a second question under the old edition. The sum that it expects is the same.

@@ -26,7 +26,8 @@ func (b *Books) lossOn(c *Contract, ask *Ask, found contract.Ruled) (f ledger.Fi
 	began.Last = max(min(began.Last, present.LastBeginningBy(b.begunBy(ask))), began.First)
 	f = ledger.Finding{Lo: began.First, Hi: began.Last, Values: map[int]ledger.Value{}, Judges: c.judges(ask)}
 	if began != found.Began { // A day may be announced before its loss begins. A longer span must not hold up the losses of weeks to come.
-		f.Until = min(found.Began.Last, present.LastBeginningBy(contract.DayOverEverywhere(b.seen(ask)).Add(-time.Second)))
+		dayOver := present.LastBeginningBy(contract.DayOverEverywhere(b.seen(ask)).Add(-time.Second))
+		f.RunsOn = max(min(found.Began.Last, dayOver)-f.Hi, 0)
 	}
 	for i, ruling := range present.ByVersion(found, began) {
 		if worth, err := present.Worth(ruling, found.Shown); err != nil {

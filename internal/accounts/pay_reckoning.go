@@ -128,7 +128,7 @@ func (b *Books) reckon(c *Contract, cl *claim, f ledger.Finding) entering {
 }
 
 func inputsOf(c *Contract, l *ledger.Ledger, f ledger.Finding) record.Digest {
-	return record.Hash("reckoning", record.Encode([]any{l.Terms(), l.Account, c.Moves, f.Lo, f.Hi, f.Until, f.Values, f.Throughout}))
+	return record.Hash("reckoning", record.Encode([]any{l.Terms(), l.Account, c.Moves, f.Lo, f.Hi, f.RunsOn, f.Values, f.Throughout}))
 }
 
 // worksheetOf returns an owner's worksheet. If it has none, it starts one on a ledger.

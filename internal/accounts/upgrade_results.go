@@ -71,7 +71,7 @@ func (b *Books) lossOfResult(c *Contract, r stream.Result) (ledger.Finding, erro
 		}
 	}
 	f, _, err := b.lossOn(c, ask, found)
-	f.Until = 0 // Earlier rules have paid the losses that followed it, and those payments must not become a surplus.
+	f.RunsOn = 0 // Earlier rules have paid the losses that followed it, and those payments must not become a surplus.
 	return f, err
 }
 

@@ -1044,3 +1044,15 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [READY1](READY1-a-ready-node-lost-what-it-had-fetched.md): a node that had become ready lost the history that it had just fetched
 - [HELM3](HELM3-a-restore-left-out-the-lost-file.md): `restore` said "Restored", and left out the file that was lost
 - [HELM7](HELM7-a-full-disk-jammed-keys-encrypt.md): after one full disk, `keys encrypt` and `keys decrypt` never worked again
+- [DUES1](DUES1-a-ruled-day-was-paid-twice.md): a ruling with the loss's true day was cut short, and the loss was paid twice
+- [DUES2](DUES2-a-retry-after-a-keep-was-denied.md): after a move with `keep`, a retry was denied for a loss that was owed
+- [DUES3](DUES3-a-vague-later-part-was-denied.md): a later part with a vague figure was called denied or awarded, while earlier terms might owe more
+- [DUES5](DUES5-a-refuted-ruling-hid-its-claim.md): when a ruling ended `refuted`, its unpaid claim was on nobody's list
+- [DUES6](DUES6-a-ruling-moved-a-signed-date.md): a ruling dated outside the signed or confirmed time denied the claim
+- [DUES8](DUES8-another-closure-overturned-a-ruling.md): news of another closure turned a signed ruling into `denied`, for good
+- [DUES9](DUES9-a-ruling-was-denied-while-an-edition-owed.md): a ruling was denied while another edition owed the loss
+- [DAILY4](DAILY4-a-denied-retry-was-ruled-on.md): `adjust --alike` paid a claim whose retry validators had denied
+- [DAILY6](DAILY6-no-extension-on-the-last-day.md): cover by the day could not be extended on its last day
+- [WIRE3](WIRE3-an-amendment-was-called-unchanged.md): `import --update` dropped an amendment, and called the policy unchanged
+- [CLUE9](CLUE9-a-last-date-was-not-covered.md): an imported policy with no zone did not cover its last date
+- [CORE1](CORE1-a-recovery-redated-a-claim.md): a recovery gave an acknowledged claim a later date, and it was then denied

@@ -7,9 +7,9 @@ type Finding struct {
 	Lo, Hi int64
 	Values map[int]Value // by each version that awards it anything
 
-	// Until is where the stated span ends, if that is after Hi, as a day that is still running does. The loss is valued up to Hi.
-	// But it takes up the time to Until, or a later report of its hour could pass for another loss.
-	Until int64
+	// RunsOn is how long the stated span goes on after Hi, as a day that is still running does. The loss is valued
+	// up to Hi. But it takes up that time too, or a later report of its hour could pass for another loss.
+	RunsOn int64
 
 	// Judges reports whether the edition that was asked takes an incident that began between two times. Nil means that it takes all.
 	Judges func(lo, hi int64) bool
@@ -21,7 +21,7 @@ type Finding struct {
 func (f Finding) judges(lo, hi int64) bool { return f.Judges == nil || f.Judges(lo, hi) }
 
 // end returns the last moment that a finding takes up.
-func (f Finding) end() int64 { return max(f.Hi, f.Until) }
+func (f Finding) end() int64 { return f.Hi + f.RunsOn }
 
 // EntriesOf returns the ways to count a finding: by itself, and as a later part of a loss that was entered under other terms.
 func (l *Ledger) EntriesOf(f Finding) (entries []Entry) {
