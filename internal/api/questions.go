@@ -224,7 +224,7 @@ func (s *server) deliverOnce(ctx context.Context, l submission) (*client.Questio
 func (s *server) hasLatestDate(id record.QuestionID, receipt *client.Receipt) (has bool) {
 	s.backend.Read(func(h *hall.Hall) {
 		q := h.Record(id)
-		has = q != nil && q.Asked.Height > receipt.Proof.Height && q.Asked.Height == h.Now().Height
+		has = q != nil && h.Now().Height > receipt.Proof.Height && q.Asked.Unix == h.Now().Unix
 	})
 	return has
 }
