@@ -99,8 +99,15 @@ Nobody else has checked these yet.
 - The API tests' stand-in for a node woke every stream whenever it was asked whether it was level, though it had no new block. A stranger's stream now asks that too, and so spun in virtual time. The stand-in now wakes none then.
 - `TestNothingGoesUnread` read `slots` into a field named `Slots`. The field now has that tag.
 
-## Retries after a keep
+## Retries and the adjuster's list
 
-Nobody else has checked this yet.
+Nobody else has checked these yet.
 
+- The Python SDK's `test_an_unresolved_claim_is_retried_and_ruled_on` expected a claim and its retry both to await a ruling, which was [RULED3](bugs/RULED3-a-claim-and-its-retry-both-await-a-ruling.md). It now expects only the retry.
 - `TestARetryAfterAMoveIsHeardUnderEveryEditionThatCouldPay` expected the only retry after a `keep` to name the old edition, which was [DUES2](bugs/DUES2-a-retry-after-a-keep-was-denied.md). It now expects a retry that names none, and a second question under the old edition. The sum that it expects is the same.
+## The cure of PRESS16
+
+Two cases pinned the dropping of a word after a number, in a field with no unit. Nobody else has checked these changes.
+
+- `TestQuantities` read "4,000 or more people" with no unit. It now reads that under the unit `people`, reads "4,000 or more" with none, and refuses "4 or more lakh".
+- `TestAFigureThatLosesItsBoundOrMultiplierIsAskedForOnceMore` gave "1200 minutes" for a figure that had lost its bound. It now gives "1,200".
