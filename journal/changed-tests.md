@@ -105,9 +105,24 @@ Nobody else has checked these yet.
 
 - The Python SDK's `test_an_unresolved_claim_is_retried_and_ruled_on` expected a claim and its retry both to await a ruling, which was [RULED3](bugs/RULED3-a-claim-and-its-retry-both-await-a-ruling.md). It now expects only the retry.
 - `TestARetryAfterAMoveIsHeardUnderEveryEditionThatCouldPay` expected the only retry after a `keep` to name the old edition, which was [DUES2](bugs/DUES2-a-retry-after-a-keep-was-denied.md). It now expects a retry that names none, and a second question under the old edition. The sum that it expects is the same.
+## The backup of a halted node
+
+Nobody else has checked this yet. `TestAHaltedNodeCanBeBackedUp` forged an earlier backup that named a later block, and held no data. A backup's last block is now read only if it holds data, so the forgery has some. Its assertions are unchanged.
+## The twin
+
+Nobody else has checked these yet. See [restored halls](restored-halls.md).
+
+- The hall's stage compares its twin through `lab/twin`, which covers more of each block's effects than before, and remembers nothing. So `TestALiarsVoteWithOneSiteTooManyChangesNoOther` no longer asks for a cold twin.
+- The planted fault "a last appeal needs no sure count" replaces the new line of that rule.
+- Test stages now take a published template from the tests' table of parsed ones. So the meter of `cost_test.go` asks for a parser of its own, and still pays for each parse.
+- One trial in 16 of the swarm rehearses its blocks and has a twin. Its scenario, seed and limits are unchanged.
 ## The cure of PRESS16
 
 Two cases pinned the dropping of a word after a number, in a field with no unit. Nobody else has checked these changes.
 
 - `TestQuantities` read "4,000 or more people" with no unit. It now reads that under the unit `people`, reads "4,000 or more" with none, and refuses "4 or more lakh".
 - `TestAFigureThatLosesItsBoundOrMultiplierIsAskedForOnceMore` gave "1200 minutes" for a figure that had lost its bound. It now gives "1,200".
+
+## A period's request
+
+Nobody else has checked this yet. `TestAPeriodNamesTheSameLastResultAfterACrash` spelt two members of its request in lower case, which the strict reader refuses. It now spells them as a node does.

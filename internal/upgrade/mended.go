@@ -29,6 +29,10 @@ var mended = []mending{
 		"The terms of these have changed. A claim is now unresolved while earlier terms may owe more, and a retry after a keep asks both editions",
 	},
 	{
+		(*accounts.Books).IsCheckedOffSchedule,
+		"These are watched, and have a deadline, a not_before, or no incident. Their watches now check at those moments and when cover ends, and may claim what they used to miss",
+	},
+	{
 		func(b *accounts.Books, p *accounts.Contract) bool {
 			return b.Template(p.Template).Parsed().ReadsByModel()
 		},
