@@ -55,7 +55,7 @@ func (s *server) planRetry(ctx context.Context, in *QuestionPath) (plan *client.
 		}
 		plan.Questions = append(plan.Questions, retryRow(q, c, client.RetryKey(q.ID), edition))
 	})
-	return plan, cmp.Or(err, refusal)
+	return s.respell(plan, who.app), cmp.Or(err, refusal)
 }
 
 // mayRetry refuses a new question that could be paid beside another, or that would not be the same claim.
