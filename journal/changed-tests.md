@@ -99,6 +99,12 @@ Nobody else has checked these yet.
 - The API tests' stand-in for a node woke every stream whenever it was asked whether it was level, though it had no new block. A stranger's stream now asks that too, and so spun in virtual time. The stand-in now wakes none then.
 - `TestNothingGoesUnread` read `slots` into a field named `Slots`. The field now has that tag.
 
+## Retries and the adjuster's list
+
+Nobody else has checked these yet.
+
+- The Python SDK's `test_an_unresolved_claim_is_retried_and_ruled_on` expected a claim and its retry both to await a ruling, which was [RULED3](bugs/RULED3-a-claim-and-its-retry-both-await-a-ruling.md). It now expects only the retry.
+- `TestARetryAfterAMoveIsHeardUnderEveryEditionThatCouldPay` expected the only retry after a `keep` to name the old edition, which was [DUES2](bugs/DUES2-a-retry-after-a-keep-was-denied.md). It now expects a retry that names none, and a second question under the old edition. The sum that it expects is the same.
 ## The backup of a halted node
 
 Nobody else has checked this yet. `TestAHaltedNodeCanBeBackedUp` forged an earlier backup that named a later block, and held no data. A backup's last block is now read only if it holds data, so the forgery has some. Its assertions are unchanged.

@@ -11,6 +11,24 @@ type mending struct {
 // mended has an entry for each. CHANGELOG.md says the same at more length.
 var mended = []mending{
 	{
+		func(_ *accounts.Books, p *accounts.Contract) bool { return p.Adjuster != "" },
+		"A ruling on these now counts for the whole of its day, cannot move a signed date, and stands against news of another loss",
+	},
+	{
+		func(b *accounts.Books, p *accounts.Contract) bool {
+			const longestDay = 50 * 60 * 60 // seconds, from its start in the first zone to its end in the last
+			t := b.Template(p.Template).Parsed()
+			return t.PaysByIncident() && !t.Zoned() && t.IncidentAt(0).Within < longestDay
+		},
+		"These have an hours clause that is shorter than a day can be. A loss that is dated by a running day could be paid twice, and now takes up all of that day",
+	},
+	{
+		func(b *accounts.Books, p *accounts.Contract) bool {
+			return (len(p.History) > 1 || len(p.Moves) > 0) && b.Template(p.Template).Parsed().PaysByIncident()
+		},
+		"The terms of these have changed. A claim is now unresolved while earlier terms may owe more, and a retry after a keep asks both editions",
+	},
+	{
 		(*accounts.Books).IsCheckedOffSchedule,
 		"These are watched, and have a deadline, a not_before, or no incident. Their watches now check at those moments and when cover ends, and may claim what they used to miss",
 	},

@@ -272,7 +272,7 @@ def test_an_unresolved_claim_is_retried_and_ruled_on(dev: Any, hall: Tallyhall) 
     assert (retry.key, retry.metadata, retry.outcome) == (f"{claim.id}/retry", claim.metadata, "unresolved")
 
     with connect(dev, app="surveyor", key=key) as surveyor:
-        assert [q["id"] for q in surveyor.questions(to_rule=True)] == [retry.id, claim.id]
+        assert [q["id"] for q in surveyor.questions(to_rule=True)] == [retry.id]
         facts = {"closed": True, "began": "2025-06-01", "hours": 53}
         ruling = hall.wait(surveyor.adjust(claim.id, facts, reason="From the port's log.").id)
         assert (ruling.paid, ruling.note, ruling.metadata) == (1000, "adjusted", claim.metadata)
