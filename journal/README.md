@@ -221,6 +221,7 @@ Start with [answers-as-votes](answers-as-votes.md) and [kernel](kernel.md). Page
 | [outside-check-of-rules-5](outside-check-of-rules-5.md) | The outside check learned the new features, loss of power and the archive. It found a panic, a stall and a small leak, which are mended. |
 | [quicker-checks](quicker-checks.md) | Run the checks side by side, but keep the largest sets of clusters apart. |
 | [a-steady-ci](a-steady-ci.md) | Run tests that wait in virtual time, give real processes their own cores, and take seeds from the tree. |
+| [ci-on-eight-cores](ci-on-eight-cores.md) | Run more checks side by side, and leave the long tests to a large machine. |
 | [rules-3-measured](rules-3-measured.md) | The simpler rules leave the wait as it was, for 2% more pages and 6% more CPU. Names the oracle for a new hall. |
 | [peak-at-400](peak-at-400.md) | The runs of the rewritten hall and log on 400 real validators, and what gave way in each. |
 | [where-the-time-goes](where-the-time-goes.md) | The peak on 400 real validators beside its limit: each phase, its long tail, and how the machines spent their time. |

@@ -35,8 +35,27 @@ So the room now shrinks by a quarter in each block whose seal is late, and grows
 With that, on the same overloaded machine, BRIM1's script passed with 43,000 claims. With about 280,000, the node that was furthest on was at most 11 blocks behind the log in samples of the last three minutes, and others were up to 34 further back.
 But the pile shrank by only about 600 a second, so the script ran out of time. Neither run says what a machine with cores to spare does.
 
+## Five million claims
+
+The question for a large machine was whether another application notices the release. Four validators ran f583b57f on one machine of 32 cores. One application piled claims up behind an appeal, and another asked 20 claims a second with no retries. Each size is one run.
+
+| | 260,000 claims | 5,016,500 claims |
+|---|---|---|
+| The release took | 46 s | 881 s |
+| The other's claims that got 503 | 0 of 922 | 0 of 17,625 |
+| Its p99 until acknowledged, before and during | 0.32 s, 0.36 s | 0.32 s, **0.84 s** |
+| Its p99 until accepted | 8.4 s, 1.0 s | 1.0 s, 1.8 s |
+| Its p99 until final | 13.4 s, 6.0 s | 6.0 s, 6.7 s |
+| Checkpoints at each node during the release | 0 | 29 |
+| The most memory of any node | 2.3 GB | 3.3 GB |
+
+Before the fix, every node refused everyone for 4.5 minutes at the larger size. The aim was a p99 that at most doubles. The wait for a final result meets that, and the wait for an acknowledgement does not.
+We have not found why. A cache of 6 GB was deleted from the same disk during that release, which may have added to it. In the smaller run, other tests were still running when its first figures were taken.
+
 ## What is left
 
+- With five million claims being let out, the slowest acknowledgements of other applications take 2.6 times as long.
+- A tester read two more weaknesses, and did not run them. Tickets of one question pass the throttle for waking, and still run it into debt. And when one owner's costly work overshoots, every owner waits for that.
 - The first burst is not adapted. Validators that take eight times the price fall about 3 s behind once, as a release begins.
 - A long window that ends after its load has stopped gets 5,800 a second, even if more were asked.
 - An owner's dockets go in the order of their timers. So its fresh claims wait behind a million of its own policies that are already due.
