@@ -1133,3 +1133,4 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [DAILY5](DAILY5-claims-cost-more-than-the-bill.md): claims are charged tokens for seats that read nothing (open)
 - [DAILY7](DAILY7-open-ended-date-9999.md): a book that ends on 9999-12-31 imports, but cannot be back-tested or updated (open)
 - [DAILY8](DAILY8-doctor-misses-a-removal.md): `doctor` tells a removed validator to fetch its share again (open)
+- [FRONT2 to FRONT9](FRONT2-eight-faults-of-the-desk.md): eight faults of the claims desk (open)
