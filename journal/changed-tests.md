@@ -90,9 +90,10 @@ One run of the outside check on the cure broke no promise. It had four validator
 
 `TestNeitherANodeNorARestoreGuessesAtAFormat` required `restore` to refuse the format just before today's. That is now format 7, whose backups must restore.
 The test names format 6 in its place, which is the format that it named at the release of rules 5. `TestABackupOfFormat7IsRestoredButNotRun` checks that a node still refuses to start on format 7.
+
 ## The strict reader
 
-Nobody else has checked these yet.
+A tester of those fixes read these changes, and found each as strict as before.
 
 - `TestStalledReadersCannotFillANodesMemory` and `TestStalledStrangersShareOneBoundOfBytes` made their args large by repeating a member 571 times, which is now [refused](one-meaning.md). They use a long number instead, and have 8,003 bytes where they had 7,995. Their limits are unchanged.
 - `TestEveryRouteServesItsOwnCallersAndNoOthers` let a key with only `manage` choose keepers. It now expects that to take `read` too ([WIRE13](bugs/WIRE13-a-blind-key-adds-a-reader.md)).
@@ -105,29 +106,36 @@ Nobody else has checked these yet.
 
 - The Python SDK's `test_an_unresolved_claim_is_retried_and_ruled_on` expected a claim and its retry both to await a ruling, which was [RULED3](bugs/RULED3-a-claim-and-its-retry-both-await-a-ruling.md). It now expects only the retry.
 - `TestARetryAfterAMoveIsHeardUnderEveryEditionThatCouldPay` expected the only retry after a `keep` to name the old edition, which was [DUES2](bugs/DUES2-a-retry-after-a-keep-was-denied.md). It now expects a retry that names none, and a second question under the old edition. The sum that it expects is the same.
+
 ## The backup of a halted node
 
-Nobody else has checked this yet. `TestAHaltedNodeCanBeBackedUp` forged an earlier backup that named a later block, and held no data. A backup's last block is now read only if it holds data, so the forgery has some. Its assertions are unchanged.
+A second reader found this as strict as before. `TestAHaltedNodeCanBeBackedUp` forged an earlier backup that named a later block, and held no data. A backup's last block is now read only if it holds data, so the forgery has some. Its assertions are unchanged.
+
 ## The twin
 
-Nobody else has checked these yet. See [restored halls](restored-halls.md).
+A second reader found these as strict as before, but for one gap, which is closed: a matter that was made anew within a block was not compared. See [restored halls](restored-halls.md).
 
 - The hall's stage compares its twin through `lab/twin`, which covers more of each block's effects than before, and remembers nothing. So `TestALiarsVoteWithOneSiteTooManyChangesNoOther` no longer asks for a cold twin.
 - The planted fault "a last appeal needs no sure count" replaces the new line of that rule.
 - Test stages now take a published template from the tests' table of parsed ones. So the meter of `cost_test.go` asks for a parser of its own, and still pays for each parse.
 - One trial in 16 of the swarm rehearses its blocks and has a twin. Its scenario, seed and limits are unchanged.
+
 ## The cure of PRESS16
 
-Two cases pinned the dropping of a word after a number, in a field with no unit. Nobody else has checked these changes.
+Two cases pinned the dropping of a word after a number, in a field with no unit. A tester of those fixes found both weaker. The first has its old case again ([QUILL2](bugs/QUILL2-a-count-of-people-was-refused.md)). The second cannot, since a unit of time in such a field is now asked about.
 
 - `TestQuantities` read "4,000 or more people" with no unit. It now reads that under the unit `people`, reads "4,000 or more" with none, and refuses "4 or more lakh".
 - `TestAFigureThatLosesItsBoundOrMultiplierIsAskedForOnceMore` gave "1200 minutes" for a figure that had lost its bound. It now gives "1,200".
 
 ## A period's request
 
-Nobody else has checked this yet. `TestAPeriodNamesTheSameLastResultAfterACrash` spelt two members of its request in lower case, which the strict reader refuses. It now spells them as a node does.
+A second reader found this as strict as before. `TestAPeriodNamesTheSameLastResultAfterACrash` spelt two members of its request in lower case, which the strict reader refuses. It now spells them as a node does.
 
 ## A busy and careless provider
 
 `TestASeatCommitsThroughABusyAndCarelessProvider` failed once in CI, and in none of 400 runs by itself. Its first calls run at once. If the refusal is the last outcome that the judge hears, the judge rightly probes its model.
-The mock answered that probe with a page's reading, which counted as a second malformed reply. It now answers a probe properly, and the count of pages leaves probes out. Every other assertion is unchanged.
+The mock answered that probe with a page's reading, which counted as a second malformed reply. It now answers a probe properly, and the count of pages leaves probes out. Every other assertion is unchanged. A second reader had it allow one probe at most.
+
+## Reading an upgraded book
+
+`saysWhatItSaid` reads eight replies at a time, with the same assertions. A second reader found it as strict as before.

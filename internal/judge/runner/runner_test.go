@@ -74,7 +74,7 @@ func TestASeatCommitsThroughABusyAndCarelessProvider(t *testing.T) {
 		if c := d.Counts(); c.Votes != 1 || c.VoteTime <= 0 {
 			t.Errorf("it counted %d votes, which took %v", c.Votes, c.VoteTime)
 		}
-		if c := d.Counts(); c.Fetches != 3 || c.Busy != 1 || c.Malformed != 1 || c.PagesRead != c.Calls-1-probes.Load() || c.InputTokens != 100*c.Calls {
+		if c := d.Counts(); c.Fetches != 3 || c.Busy != 1 || c.Malformed != 1 || probes.Load() > 1 || c.PagesRead != c.Calls-1-probes.Load() || c.InputTokens != 100*c.Calls {
 			t.Errorf("got %+v", c)
 		}
 	})

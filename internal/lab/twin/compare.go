@@ -39,10 +39,14 @@ func linesOf(h *hall.Hall, e hall.Effects) []string {
 
 // dutyLines has every field of each, so that it covers a new one too. A run of duties on one matter has that only once.
 func dutyLines(duties []kernel.Duty) (lines []string) {
-	var last record.HearingID
+	var last *kernel.Matter
+	var lastLine string
 	for _, d := range duties {
-		if d.Hearing != last {
-			lines, last = append(lines, matterLine(*d.Matter)), d.Hearing
+		if d.Matter != nil && d.Matter != last { // A hearing's matter can be made anew within a block.
+			if line := matterLine(*d.Matter); line != lastLine {
+				lines, lastLine = append(lines, line), line
+			}
+			last = d.Matter
 		}
 		d.Matter = nil
 		lines = append(lines, fmt.Sprint("duty ", d))
