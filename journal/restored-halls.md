@@ -87,3 +87,10 @@ We listed each field that is tagged `cbor:"-"`, each saved type that has an unex
 The audit did find that foreseeing an appeal [wrote to a shared folder](bugs/RACE1-reading-ahead-beside-foreseeing.md).
 
 **What this does not cover.** The twin keeps its shelf in memory, so the node's store is left to the tests of `node/replica`. It is built by the same compiler for the same processor as the first hall.
+
+## On a large machine
+
+The question was whether real validators agree through many restarts under load. Sixteen ran on one machine of 32 cores, and one of them lied. They had 200 single restarts and 6 of all at once, with a pruned log.
+No node halted or set a store aside, and no result changed, among 11,306 claims, 1,693 appeals and 918 reviews. The script failed while it cleaned up, after it had given that verdict. This was one run.
+
+On the same machine, 5,000 new random lives, 100 new trials of the swarm and every test of the hall passed with a twin.

@@ -1134,3 +1134,11 @@ and which test shows it. Those that are still open are in the [known issues](../
 - [DAILY7](DAILY7-open-ended-date-9999.md): a book that ends on 9999-12-31 imports, but cannot be back-tested or updated (open)
 - [DAILY8](DAILY8-doctor-misses-a-removal.md): `doctor` tells a removed validator to fetch its share again (open)
 - [FRONT2 to FRONT9](FRONT2-eight-faults-of-the-desk.md): eight faults of the claims desk (open)
+- [LEDGE1](LEDGE1-an-appeal-makes-a-watch-forget-an-arrival.md): a claimant's appeal makes a watch forget an arrival, and pay at the deadline (open)
+- [LEDGE2](LEDGE2-a-last-look-pays-a-loss-after-the-cover.md): a watch's last look pays a loss that began after the cover (open)
+- [LEDGE3](LEDGE3-a-ruling-outlives-the-correction-of-its-date.md): a ruling outlives the correction of its date, so a closure is paid twice (open)
+- [RAFT1](RAFT1-a-rescue-runs-a-sweep-again.md): a rescue runs a finished sweep again, and pays twice (open)
+- [RAFT2](RAFT2-a-rescue-drops-an-appeal-unlisted.md): a rescue silently drops appeals on a sweep's or a watch's claims (open)
+- [LEDGE4](LEDGE4-a-payer-takes-a-claim-off-the-adjusters-list.md): a payer takes an owed claim off the adjuster's list (open)
+- [LEDGE5](LEDGE5-a-retry-after-a-keep-says-denied.md): after a keep, the retry of an owed loss now says `denied` (open)
+- [RAFT3](RAFT3-a-rescue-redates-a-claim.md): a rescue changes the date of an acknowledged claim (open)
